@@ -480,6 +480,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [Survivors that were still mirroring lost the orders that they had stored](bug-unmirrored-survivors-lose-orders.md) (superseded)
 - [A login for a deleted message ended the live connection](bug-unstored-replay-ends-live-connection.md)
 - [Damage that `verify` found in the untrimmed log waited for the scrubber](bug-untrimmed-damage-not-repaired.md)
+- [A client without a session committed stale orders after a halt](bug-unopened-client-outlasts-halt.md)
 - [Large answers that an unverified link dropped were not sent again for 10 s](bug-unverified-link-drops-large-answers.md)
 - [The upgrade takes current stores for old ones](bug-upgrade-rejects-rekeyed-stores.md)
 - [A7 remained for data directories of 0.2.0](bug-upgrade-with-disk-durability-loses-orders.md) (superseded)

@@ -292,3 +292,5 @@ These repairs were not made, because each would add a dependence on real time to
 | `replicas/stopped_twin_resigns_survivor`, `admin/moved_replica_stays_resigned` | The leader and abort timeouts are 2 s, so that no stall replaces the leader that they require. The assertions are unchanged |
 | `replicas/fast_path_starves_third_replica`, `replicas/isolated_replica_keeps_leadership`, `replicas/liar_expires_leases_in_outage`, `replicas/timeout_cap_assumes_two_liars` | Their set-up makes replica 0 the leader directly before the fault, instead of failing if a stall has replaced it |
 | `replicas/new_clients_depose_majority_leader` | It does not count a term that a connected replica entered by a timeout. The bug's terms have the cause `censorship`, at the isolated replica. It was not run on the former bug |
+| `SuspensionTest.SkipsOpeningsUntilItIsLifted*` | An opening from before the resumption must now be skipped, where it had to apply. A new opening must apply |
+| `standby/interrupted_standby_commands` | It also kills the repetitions that follow the entry into the generation, and requires the retention rule |

@@ -71,4 +71,4 @@ takes hours. The gateway now asks TCP whether its retransmissions are acknowledg
 its backlog is read.
 
 I had also promised that no order of a client that was cut off throughout a halt commits afterwards. That needs a session: a client that never
-reached a replica looks like one that started after the resumption.
+reached a replica looks like one that started after the resumption, unless it [compares clocks](bug-unopened-client-outlasts-halt.md).

@@ -160,8 +160,10 @@ void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
   client_link.excluded_replicas = submission.excluded_replicas;
   load_.record_submissions(
       compute_submission_weight(submission.entries.size(), /*is_shared_link=*/false));
-  if (!is_own_session && (move.session <= state.last_entry.session ||
-                          context_.state.get_controls().is_suspended(client))) {
+  const bool is_void_by_suspension =
+      context_.state.get_controls().is_suspended(client) ||
+      (move.authorization && move.authorization->resumption_time < state.resumption_time);
+  if (!is_own_session && (move.session <= state.last_entry.session || is_void_by_suspension)) {
     context_.host.send(link, session::SessionEndHint{move.session});
   } else if (move.stream_key_number < context_.state.get_stream_key_number()) {
     send_key_hint(link);

@@ -132,7 +132,9 @@ void QueryService::answer_status(ReplicaId ingress, const sequencer::PeerQuery& 
       .limit = context_.state.get_controls().get_limit(query.client),
       .lineage = lineage_,
       .stream_key_number = context_.state.get_stream_key_number(),
-      .stream_key = context_.state.get_stream_key(context_.state.get_stream_key_number())};
+      .stream_key = context_.state.get_stream_key(context_.state.get_stream_key_number()),
+      .resumption_time = client->resumption_time,
+      .min_resumption_age = context_.host.get_time() - std::max(resumption_time_, restore_time_)};
   send_answer(ingress, query, wire::encode(session::Answer(status)), status);
 }
 

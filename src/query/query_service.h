@@ -44,6 +44,7 @@ class QueryService {
   // The state has applied `batch`, which can be a heartbeat.
   void on_batch(const learner::DecidedBatch& batch) { indexer_.on_batch(batch); }
   void on_restore(uint64_t batch_count);
+  void on_resumption() { resumption_time_ = context_.host.get_time(); }
   // Sets ClientStatus::wall_time. It must precede each poll.
   void set_stated_time(WallTime time) { stated_time_ = time; }
   // Sets ClientStatus::lineage. It must precede the first barrier's end.
@@ -120,6 +121,8 @@ class QueryService {
   // When this replica applied each client's last opening, and when it last replaced its state.
   std::vector<TimePoint> opening_times_;
   TimePoint restore_time_ = context_.host.get_time();
+  // When it last applied the resumption of any client.
+  TimePoint resumption_time_;
 };
 
 }  // namespace fenceline::query

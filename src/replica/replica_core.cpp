@@ -583,6 +583,10 @@ void ReplicaCore::on_registry_change(const config::SignedRegistryChange& change)
   if (std::holds_alternative<config::UpdateAccess>(change.statement.action)) {
     publish_access_list();
   }
+  if (const auto* suspension = std::get_if<config::SetSuspension>(&change.statement.action);
+      suspension != nullptr && !suspension->is_suspended) {
+    query_service_.on_resumption();
+  }
   registry_requests_.reply_to_finished();
 }
 

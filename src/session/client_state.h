@@ -65,12 +65,14 @@ struct alignas(64) ClientState {
   bool is_lease_expired = false;
   // Whether the latest session ended with a suspension, which may since have been lifted.
   bool is_closed_by_suspension = false;
+  // The log's time at which the last suspension was lifted, or 0. Each resumption raises it.
+  WallTime resumption_time;
   // Version 1 only: every entry of the session needs a signature up to this term.
   std::optional<uint64_t> signed_through_term;
   FENCELINE_FIELDS(last_entry, digest, series, binding, ingress, key, key_number, is_session_open,
                    is_registered, previous_session_end, token_root, suspended_series, lease,
                    is_lease_expired, signed_through_term, since<7>(outcomes),
-                   since<7>(is_closed_by_suspension))
+                   since<7>(is_closed_by_suspension), since<7>(resumption_time))
 
   [[nodiscard]] bool has_open_session(uint64_t session) const {
     return is_session_open && last_entry.session == session;

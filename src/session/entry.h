@@ -97,7 +97,9 @@ struct SessionAuthorization {
   // Names the session's lease, and verifies its renewals; see LeaseTable.
   std::optional<crypto::PublicKey> lease_key;
   crypto::Signature signature{};
-  FENCELINE_FIELDS(nonce, numbering, lease_key, signature)
+  // An opening applies only if this is ClientState::resumption_time, so none outlasts a suspension.
+  WallTime resumption_time;
+  FENCELINE_FIELDS(nonce, numbering, lease_key, signature, since<7>(resumption_time))
 };
 
 // Binds a session to the ingress whose bundle holds this entry, and starts a new digest and a new

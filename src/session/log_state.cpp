@@ -74,7 +74,14 @@ void start_generation(LogState& state, uint64_t number, StateObserver& observer)
 }
 
 void set_suspension(LogState& state, const config::SetSuspension& action, StateObserver& observer) {
+  const config::ClientSet previous_clients = state.controls.suspended_clients;
   state.controls.set_suspension(action);
+  for (ClientId client; client.value < state.clients.size(); ++client.value) {
+    if (previous_clients.contains_client(client) && !state.controls.is_suspended(client)) {
+      WallTime& time = state.clients.edit_state(client).resumption_time;
+      time = std::max(state.clock.time, time + Duration(1));
+    }
+  }
   close_sessions(state, state.controls.suspended_clients, CloseCause::kSuspended, observer);
 }
 

@@ -36,8 +36,14 @@ crypto::Digest hash_anchors(uint32_t move_number, const std::vector<MoveToken>& 
 Bytes encode_authorization(const config::ClusterId& cluster, ClientId client, uint64_t session,
                            const SessionAuthorization& authorization,
                            const crypto::Digest& token_root, uint64_t generation) {
-  return wire::encode(cluster, client, session, authorization.nonce, authorization.numbering,
-                      authorization.lease_key, token_root, generation);
+  Bytes encoded =
+      wire::encode(cluster, client, session, authorization.nonce, authorization.numbering,
+                   authorization.lease_key, token_root, generation);
+  // The signatures in earlier formats cover no such field.
+  if (authorization.resumption_time != WallTime{}) {
+    wire::append_encoded(encoded, authorization.resumption_time);
+  }
+  return encoded;
 }
 
 }  // namespace
@@ -45,7 +51,8 @@ Bytes encode_authorization(const config::ClusterId& cluster, ClientId client, ui
 MoveIssuer::MoveIssuer(const config::ClusterConfig& config, const crypto::PrivateKey& client_key,
                        ClientId client, uint64_t session, const Nonce& nonce, Numbering numbering,
                        const crypto::Secret& seed,
-                       const std::optional<crypto::PublicKey>& lease_key, uint64_t generation)
+                       const std::optional<crypto::PublicKey>& lease_key, uint64_t generation,
+                       WallTime resumption_time)
     : config_(config),
       client_key_(client_key),
       client_(client),
@@ -54,7 +61,8 @@ MoveIssuer::MoveIssuer(const config::ClusterConfig& config, const crypto::Privat
       numbering_(numbering),
       seed_(seed),
       lease_key_(lease_key),
-      generation_(generation) {}
+      generation_(generation),
+      resumption_time_(resumption_time) {}
 
 SessionMove MoveIssuer::issue_move(ReplicaId ingress, uint32_t stream_key_number) {
   const uint32_t chain_index = get_chain_index(++move_number_);
@@ -77,7 +85,10 @@ void MoveIssuer::authorize_block() {
   for (uint32_t index = 0; index < config_.get_replica_count(); ++index) {
     anchors_.push_back(derive_token(ReplicaId{index}, 0));
   }
-  SessionAuthorization authorization{nonce_, numbering_, lease_key_};
+  SessionAuthorization authorization{.nonce = nonce_,
+                                     .numbering = numbering_,
+                                     .lease_key = lease_key_,
+                                     .resumption_time = resumption_time_};
   authorization.signature =
       client_key_.sign(kAuthorizationDomain,
                        encode_authorization(config_.id, client_, session_, authorization,

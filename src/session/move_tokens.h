@@ -22,7 +22,7 @@ class MoveIssuer {
              ClientId client, uint64_t session, const Nonce& nonce, Numbering numbering,
              const crypto::Secret& seed,
              const std::optional<crypto::PublicKey>& lease_key = std::nullopt,
-             uint64_t generation = 0);
+             uint64_t generation = 0, WallTime resumption_time = {});
 
   // The next move. Its ingress can apply it at any time until a later one is applied, so the client
   // must append no further entry to the current binding.
@@ -43,6 +43,7 @@ class MoveIssuer {
   crypto::Secret seed_;
   std::optional<crypto::PublicKey> lease_key_;
   uint64_t generation_;
+  WallTime resumption_time_;
   uint32_t move_number_ = 0;
   // Those of the block of `move_number_`.
   std::vector<MoveToken> anchors_;

@@ -14,7 +14,7 @@ namespace fenceline::session {
 // An entry of orders with a larger payload is kept without it.
 inline constexpr size_t kMaxKeptPayloadBytes = 256;
 // The most that a client adds to a checkpoint with empty LastOutcomes, with a lease and a handover.
-inline constexpr size_t kMaxClientBytes = 421;
+inline constexpr size_t kMaxClientBytes = 429;
 
 // It keeps nothing before the first update_budget.
 class OutcomeKeeper {

@@ -105,10 +105,14 @@ struct ClientStatus {
   // The latest stream key.
   uint32_t stream_key_number = 0;
   crypto::PublicKey stream_key{};
+  // See ClientState::resumption_time.
+  WallTime resumption_time;
+  // The monotonic time since the replica learned of the last resumption of any client.
+  Duration min_resumption_age{};
   FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
                    is_lease_expired, generation, latency_margin_us, wall_time, min_session_age,
                    is_suspended, is_closed_by_suspension, limit, lineage, stream_key_number,
-                   stream_key)
+                   stream_key, resumption_time, min_resumption_age)
 };
 
 struct Attestations {

@@ -352,8 +352,9 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
   }
   const SessionAuthorization authorization =
       move->authorization.value_or(SessionAuthorization{client.binding.session_nonce});
-  const bool is_opening =
-      client.can_open_session(move->session) && !state_.controls.is_suspended(entry.client);
+  const bool is_opening = client.can_open_session(move->session) &&
+                          !state_.controls.is_suspended(entry.client) &&
+                          authorization.resumption_time == client.resumption_time;
   const bool is_later_move = client.has_open_session(move->session) &&
                              authorization.nonce == client.binding.session_nonce &&
                              move->number > client.binding.move_number;

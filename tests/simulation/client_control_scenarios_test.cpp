@@ -244,6 +244,83 @@ TEST_F(ClientControlScenario, ClientThatSubmitsBeforeItLearnsOfItsSuspensionComm
   EXPECT_THAT(check_promises(simulation, {.closed_client_count = 1}), IsEmpty());
 }
 
+// The parameter is the skew of the client's clock.
+class MissedSuspensionScenario : public ClientControlScenario,
+                                 public testing::WithParamInterface<Duration> {
+ protected:
+  void restart_client() {
+    client.set_clock_skew(GetParam());
+    client.restart();
+  }
+  void suspend_and_resume_client() {
+    simulation.run_for(100ms);
+    apply_change(make_suspension(0));
+    simulation.run_for(100ms);
+    apply_change(make_suspension(0, false));
+    simulation.run_for(100ms);
+  }
+  void expect_client_to_be_refused() {
+    ASSERT_TRUE(simulation.wait_until([&] { return !client.is_waiting(); }));
+    EXPECT_TRUE(has_suspension_error(client));
+    EXPECT_FALSE(client.is_ready());
+    EXPECT_FALSE(is_refused_as_suspended(0));
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+  }
+};
+
+TEST_P(MissedSuspensionScenario, ClientWithoutAStatusOpensNoSession) {
+  simulation.get_network().cut_both_ways({&client}, simulation.get_replicas());
+  restart_client();
+  suspend_and_resume_client();
+  simulation.get_network().heal();
+  expect_client_to_be_refused();
+}
+
+TEST_P(MissedSuspensionScenario, OpeningInFlightIsVoid) {
+  Network& network = simulation.get_network();
+  bool has_sent_opening = false;
+  network.set_frame_filter([&](Process& sender, Process& /*receiver*/, ByteView frame) {
+    if (&sender != &client || !faulty::decode_frame<session::Submission>(frame)) {
+      return FrameAction::kDeliver;
+    }
+    has_sent_opening = true;
+    return FrameAction::kHold;
+  });
+  restart_client();
+  ASSERT_TRUE(simulation.wait_until([&] { return has_sent_opening; }));
+  client.pause();
+  suspend_and_resume_client();
+  network.set_frame_filter({});
+  network.heal();
+  client.resume();
+  expect_client_to_be_refused();
+}
+
+TEST_P(MissedSuspensionScenario, ClientThatStartsAfterTheResumptionOpensItsSession) {
+  client.crash();
+  suspend_and_resume_client();
+  simulation.get_network().cut_both_ways({&client}, simulation.get_replicas());
+  restart_client();
+  // A restarted replica cannot tell for how long the client has been resumed.
+  for (Process* replica : simulation.get_replicas()) {
+    replica->restart();
+  }
+  simulation.run_for(1s);
+  simulation.get_network().heal();
+  ASSERT_TRUE(simulation.wait_until([&] { return !client.is_waiting(); }));
+  EXPECT_TRUE(client.is_ready());
+}
+
+INSTANTIATE_TEST_SUITE_P(ClockSkews, MissedSuspensionScenario, testing::Values(0s, 1h, -1h));
+
+TEST_F(ClientControlScenario, FastClockOfTheLeaderRefusesNoLaterClient) {
+  simulation.get_leader().set_clock_skew(1s);
+  apply_change(make_suspension(0));
+  apply_change(make_suspension(0, false));
+  simulation.run_for(10ms);
+  EXPECT_FALSE(is_refused_as_suspended(0));
+}
+
 TEST_F(ClientControlScenario, CheckerReportsASuspensionThatIsNotEnforced) {
   simulation.get_history().record_control(make_suspension(0));
   EXPECT_THAT(check_promises(simulation), testing::ElementsAre(HasSubstr("while suspended")));

@@ -16,8 +16,9 @@ bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
          left.is_lease_expired == right.is_lease_expired && left.generation == right.generation &&
          left.is_suspended == right.is_suspended &&
          left.is_closed_by_suspension == right.is_closed_by_suspension &&
-         left.limit == right.limit && left.lineage == right.lineage &&
-         left.stream_key_number == right.stream_key_number && left.stream_key == right.stream_key;
+         left.resumption_time == right.resumption_time && left.limit == right.limit &&
+         left.lineage == right.lineage && left.stream_key_number == right.stream_key_number &&
+         left.stream_key == right.stream_key;
 }
 
 // A quorum has stated `status`. Returns the error that closes the client, unless its generation is
@@ -253,6 +254,7 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
   max_session_age_ = {};
   for (const auto& [replica, statement] : replies.statements) {
     status->min_session_age = std::min(status->min_session_age, statement.min_session_age);
+    status->min_resumption_age = std::min(status->min_resumption_age, statement.min_resumption_age);
     if (has_equal_session(statement, *status)) {
       max_session_age_ = std::max(max_session_age_, statement.min_session_age);
     }

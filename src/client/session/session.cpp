@@ -78,7 +78,8 @@ void Session::open_session(uint64_t number, const session::Nonce& nonce) {
   }
   issuer_.emplace(*context_.config, context_.key, context_.id, number, nonce, numbering_,
                   context_.host.generate_random<crypto::Secret>(),
-                  lease_ ? std::optional(lease_->get_key()) : std::nullopt, generation);
+                  lease_ ? std::optional(lease_->get_key()) : std::nullopt, generation,
+                  monitor_.get_resumption_time());
   move_.reset();
   first_fresh_move_number_ = 0;
   move_session("the opening is unsent");

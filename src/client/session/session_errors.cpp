@@ -30,6 +30,13 @@ Error make_suspended_error(ClientId client) {
                       client.value)};
 }
 
+Error make_missed_suspension_error(ClientId client) {
+  return {ErrorCode::kSuspended,
+          fmt::format("the operator suspended and resumed client {} before this process could open "
+                      "its session, so its waiting orders are stale and refused; connect again",
+                      client.value)};
+}
+
 Error make_limit_timeout_error(ClientId client, const config::RateLimit& limit) {
   return {ErrorCode::kTimeout,
           fmt::format("orders wait for the operator's limit of {} on client {}; "

@@ -11,6 +11,7 @@ namespace fenceline::client {
 [[nodiscard]] Error make_session_closed_error();
 [[nodiscard]] Error make_revoked_error(ClientId client);
 [[nodiscard]] Error make_suspended_error(ClientId client);
+[[nodiscard]] Error make_missed_suspension_error(ClientId client);
 [[nodiscard]] Error make_limit_timeout_error(ClientId client, const config::RateLimit& limit);
 [[nodiscard]] Error make_lease_expired_error(ClientId client);
 [[nodiscard]] Error make_superseded_error(ClientId client);

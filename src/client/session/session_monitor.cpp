@@ -133,10 +133,14 @@ void SessionMonitor::handle_status(const session::ClientStatus& status) {
   const uint64_t number = state_.get_number();
   const bool is_own_session = state_.is_active() && status.latest_session == number &&
                               status.session_nonce == state_.get_nonce();
+  resumption_time_ = resumption_time_.value_or(status.resumption_time);
+  const bool can_open = !state_.is_open() || is_changing_site_;
   if (status.is_key_revoked) {
     listener_.end_session(make_revoked_error(context_.id));
   } else if (status.is_suspended || (is_own_session && status.is_closed_by_suspension)) {
     listener_.end_session(make_suspended_error(context_.id));
+  } else if (can_open && status.resumption_time != resumption_time_) {
+    listener_.end_session(make_missed_suspension_error(context_.id));
   } else if (is_changing_site_ && state_.is_open() && is_own_session && !status.is_lease_expired) {
     closed_status_ = status;
     listener_.resolve_closed_session();
@@ -189,6 +193,8 @@ void SessionMonitor::decide_opening(const session::ClientStatus& status) {
     listener_.end_session(make_lost_opening_error(context_.id, state_.get_number()));
   } else if (start_time_.needs_another_status(status)) {
     query_status();
+  } else if (start_time_.precedes_resumption(status)) {
+    listener_.end_session(make_missed_suspension_error(context_.id));
   } else if (can_duplicate_orders() && start_time_.is_successor(status)) {
     listener_.end_session(make_later_start_error(context_.id, status.latest_session));
   } else {

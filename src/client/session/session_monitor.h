@@ -4,7 +4,8 @@
 // Invariants: the log's order decides which process owns the identifier. Number n + 1 is opened
 // only with proof that n is used, so no opening that stays in flight can supersede the session of a
 // later process. A clock can refuse an opening, and never grants one. A client that holds
-// unnumbered orders signs no further opening once one has lost its number. Thread: the core's.
+// unnumbered orders signs no further opening once one has lost its number. A client opens no
+// session after a suspension within its lifetime. Thread: the core's.
 #pragma once
 
 #include "client/reads/query_channel.h"
@@ -52,6 +53,10 @@ class SessionMonitor {
   // Whether a replica has reported the end of the session or a rotation, and no status has
   // refuted that yet.
   [[nodiscard]] bool has_unchecked_hint() const { return unchecked_hint_count_ > 0; }
+  // That of the first status, to which every opening of this client is bound.
+  [[nodiscard]] WallTime get_resumption_time() const {
+    return resumption_time_.value_or(WallTime{});
+  }
   [[nodiscard]] const ClockBound& get_clock_bound() const { return clock_bound_; }
 
  private:
@@ -98,6 +103,7 @@ class SessionMonitor {
   std::optional<session::ClientStatus> closed_status_;
   // Those that have reported a rotation since the last one that a status has confirmed.
   session::ReplicaMask key_hint_senders_ = 0;
+  std::optional<WallTime> resumption_time_;
   ClockBound clock_bound_;
   StartTime start_time_;
 };

@@ -70,6 +70,12 @@ class StartTime {
     return !is_predecessor && is_later(other);
   }
 
+  // Whether the client started before its last suspension was lifted. The monotonic clocks can only
+  // refute that, since a replica that lags, restarts or lies states too low an age.
+  [[nodiscard]] bool precedes_resumption(const session::ClientStatus& status) const {
+    return status.min_resumption_age <= get_age() && time_ < status.resumption_time;
+  }
+
   // The time for the nonce.
   [[nodiscard]] OpeningTime get_time() const {
     const auto offset = std::chrono::floor<std::chrono::milliseconds>(local_wall_time_ - time_);

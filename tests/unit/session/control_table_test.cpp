@@ -63,7 +63,11 @@ TEST_F(SuspensionTest, SkipsOpeningsUntilItIsLiftedAndEarlierOrdersForGood) {
   EXPECT_EQ(state.get_skipped_entry_count(), 3U);
 
   apply_suspension({.clients = {kAlice}}, false);
-  apply_entries({held_orders, opening, held_orders});
+  apply_entries({held_orders, opening});
+  EXPECT_FALSE(state.find_client(kAlice)->is_session_open);
+  const WallTime resumption_time = state.find_client(kAlice)->resumption_time;
+  SessionWriter second_session(kAlice, 2, Numbering::kContinue, 1, std::nullopt, resumption_time);
+  apply_entries({second_session.make_move(), held_orders});
   EXPECT_TRUE(state.find_client(kAlice)->has_open_session(2));
   EXPECT_EQ(state.get_last_slot(), 0U);
 }

@@ -76,12 +76,13 @@ class SessionWriter {
  public:
   SessionWriter(ClientId client, uint64_t session, Numbering numbering = Numbering::kContinue,
                 uint8_t random_byte = 1,
-                const std::optional<crypto::PublicKey>& lease_key = std::nullopt)
+                const std::optional<crypto::PublicKey>& lease_key = std::nullopt,
+                WallTime resumption_time = {})
       : client_(client),
         session_(session),
         nonce_{random_byte},
         issuer_(get_cluster().config, get_key(client), client, session, nonce_, numbering,
-                crypto::Secret{random_byte}, lease_key) {}
+                crypto::Secret{random_byte}, lease_key, /*generation=*/0, resumption_time) {}
 
   Bytes make_move(ReplicaId ingress = kIngress, uint32_t stream_key_number = 0) {
     const SessionMove move = issuer_.issue_move(ingress, stream_key_number);
