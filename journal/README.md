@@ -119,6 +119,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [The drop copy](gateway-drop-copy.md)
 - [Feed logins behind the shared buffer](gateway-feed-history.md)
 - [Serving messages after retention has run](gateway-index-copy.md)
+- [A hung member behind its own backlog](gateway-hidden-heartbeats.md)
 - [The gateway's index after a restore](gateway-index-truncation.md)
 
 ### Monitoring

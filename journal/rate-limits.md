@@ -67,8 +67,8 @@ With a limit of 1,000 orders/s, Python's `commit_all` got 1,013 over 5 s, and a 
 
 A gateway member with more than 65,536 waiting orders had no heartbeat timeout. The gateway stops reading then, and counted the member as live while
 the kernel took its output. That had been sound because a full input meant many answers, which soon fill the send buffer. At 100 answers a second it
-takes hours. The gateway now asks TCP whether its retransmissions are acknowledged. A member that hangs while its TCP works stays undetected until
-its backlog is read.
+takes hours. The gateway now asks TCP whether its retransmissions are acknowledged. A member that hangs while its TCP works stayed undetected until
+its backlog was read; [a timeout for the backlog](gateway-hidden-heartbeats.md) now ends that.
 
 I had also promised that no order of a client that was cut off throughout a halt commits afterwards. That needs a session: a client that never
 reached a replica looks like one that started after the resumption, unless it [compares clocks](bug-unopened-client-outlasts-halt.md).

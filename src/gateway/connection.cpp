@@ -313,13 +313,31 @@ void Connection::check_peer(TimePoint now) {
     begin_closing(kDisconnected, socket_.get_tls_error().value_or("the connection failed"));
   } else if (state_ != State::kOpening && !is_awaiting_answers &&
              (is_cut_off || socket_.is_silent_since(now - timeout))) {
-    const std::string text =
-        fmt::format("no packet arrived within the heartbeat timeout of {} ms",
-                    (is_cut_off ? request_.heartbeat_timeout : timeout).count());
-    socket_.queue_packet(PacketType::kDebug, text);
-    ++worker_.counters.heartbeat_timeouts;
-    begin_closing(kHeartbeatTimeout, text);
+    close_silent_member(fmt::format("no packet arrived within the heartbeat timeout of {} ms",
+                                    (is_cut_off ? request_.heartbeat_timeout : timeout).count()));
+  } else if (has_backlog_expired(now, timeout)) {
+    close_silent_member(
+        fmt::format("waiting orders have hidden all heartbeats for {} ms; keep fewer orders "
+                    "unanswered, and stay within the account's rate limit",
+                    timeout.count()));
   }
+}
+
+bool Connection::has_backlog_expired(TimePoint now, Duration timeout) {
+  // The member's receive window then shows whether it is live.
+  if (socket_.has_output()) {
+    backlog_timer_.reset();
+    return false;
+  }
+  return state_ == State::kOpen && socket_.is_input_full() &&
+         backlog_timer_.record_full_input(now, timeout,
+                                          [this] { return socket_.count_received_bytes(); });
+}
+
+void Connection::close_silent_member(std::string_view text) {
+  socket_.queue_packet(PacketType::kDebug, text);
+  ++worker_.counters.heartbeat_timeouts;
+  begin_closing(kHeartbeatTimeout, text);
 }
 
 void Connection::begin_closing(SessionCloseCause cause, std::string_view text) {

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "gateway/account_metrics.h"
+#include "gateway/backlog_timer.h"
 #include "gateway/counters.h"
 #include "gateway/log.h"
 #include "gateway/pending_logins.h"
@@ -94,6 +95,8 @@ class Connection {
   void continue_draining(TimePoint now);
   void discard_input();
   void check_peer(TimePoint now);
+  [[nodiscard]] bool has_backlog_expired(TimePoint now, Duration timeout);
+  void close_silent_member(std::string_view text);
   void record_close_cause(SessionCloseCause cause);
   void write_log(LogLevel level, std::string_view message) const;
 
@@ -108,6 +111,7 @@ class Connection {
   // Null on the feed port.
   std::shared_ptr<AccountCounters> account_counters_;
   std::unique_ptr<Session> session_;
+  BacklogTimer backlog_timer_;
   State state_ = State::kOpening;
   // Ends kOpening, and the time in which kDraining still sends orders.
   TimePoint deadline_;

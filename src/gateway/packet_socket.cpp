@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -119,6 +120,12 @@ bool PacketSocket::is_unreachable_for(Duration duration) const {
          std::chrono::milliseconds(info.tcpi_last_ack_recv) >= duration;
 }
 
+uint64_t PacketSocket::count_received_bytes() const {
+  int unread_byte_count = 0;
+  ::ioctl(socket_.get(), FIONREAD, &unread_byte_count);
+  return read_byte_count_ + unread_byte_count;
+}
+
 std::optional<Packet> PacketSocket::peek_packet() const { return parse_packet(get_input()); }
 
 bool PacketSocket::is_output_full() const { return output_.size() >= kBufferLimitBytes; }
@@ -134,6 +141,7 @@ bool PacketSocket::receive_input() {
   const ssize_t size = receive_with_timestamp(socket_.get(), buffer, arrival_time_);
   if (size > 0) {
     has_new_input_ = true;
+    read_byte_count_ += size;
     input_.erase(0, std::exchange(input_offset_, 0));
     if (tls_) {
       tls_->decrypt_input(std::string_view(buffer.data(), size), input_);
@@ -202,7 +210,7 @@ void PacketSocket::flush_output(TimePoint now) {
   }
   if (is_input_full() && (!has_output() || last_send_time_ == now)) {
     // The peer's heartbeats are waiting behind data that this side declines to read, so it counts
-    // as live while it takes output.
+    // as live while it takes output. BacklogTimer limits that.
     last_receive_time_ = now;
   }
   const DescriptorEvents interest{.is_readable = !has_input_ended_ && !is_input_full(),

@@ -71,6 +71,8 @@ class PacketSocket {
   // Whether output is being retransmitted, and the peer's TCP has acknowledged nothing for
   // `duration`.
   [[nodiscard]] bool is_unreachable_for(Duration duration) const;
+  // The bytes that the kernel has received since the construction, read or not.
+  [[nodiscard]] uint64_t count_received_bytes() const;
 
   [[nodiscard]] bool has_output() const {
     return !output_.empty() || (tls_ && !tls_->get_output().empty());
@@ -115,6 +117,7 @@ class PacketSocket {
   std::string input_;
   std::string output_;
   size_t input_offset_ = 0;
+  uint64_t read_byte_count_ = 0;
   DescriptorEvents interest_{.is_readable = true};
   TimePoint close_deadline_ = kNoDeadline;
   bool is_tls_closed_ = false;
