@@ -44,16 +44,6 @@ template <typename Statement>
           operator_key.sign(Statement::kDomain, encode_signed_statement(cluster_id, statement))};
 }
 
-// Release 0.1.0 let the leader of `term` sign alone. Stored certificates and checkpoints keep the
-// field, because digests cover it. Memory nodes store nothing more under such a certificate.
-struct Version1GrantStatement {
-  static constexpr std::string_view kDomain = "fenceline trust grant v1";
-  uint64_t term = 0;
-  WallTime expiry;
-  FENCELINE_FIELDS(term, expiry)
-};
-using Version1Grant = std::optional<OperatorSigned<Version1GrantStatement>>;
-
 // Registers a client, or replaces its key.
 struct AddClient {
   ClientId client;

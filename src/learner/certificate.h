@@ -8,6 +8,7 @@
 
 #include "config/operator_statements.h"
 #include "memory/protocol/registers.h"
+#include "migration/version_1_grant.h"
 
 namespace fenceline::learner {
 
@@ -56,7 +57,7 @@ struct Certificate {
   // Exactly a witness quorum, by ascending replica.
   std::vector<OpeningSignature> signatures;
   // Present only in logs that release 0.1.0 stored, whose leader then signed alone.
-  config::Version1Grant version_1_grant;
+  migration::Version1Grant version_1_grant;
   FENCELINE_FIELDS(opening, version, signatures, version_1_grant)
 };
 

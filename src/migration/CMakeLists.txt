@@ -16,7 +16,8 @@ fenceline_add_migration(session log_checkpoints.cpp log_format_1_batch.cpp
 fenceline_add_migration(engine_core engine_snapshot.cpp)
 fenceline_add_migration(gateway gateway_index.cpp)
 fenceline_add_migration(memory node_records.cpp unknown_key.cpp)
-# These two use only headers.
+# These use only headers.
+fenceline_add_migration(memory_protocol)
 fenceline_add_migration(learner)
 fenceline_add_migration(storage)
 fenceline_add_migration(history store_backup.cpp)

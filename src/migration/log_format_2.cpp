@@ -1,12 +1,13 @@
 #include <algorithm>
 
 #include "migration/log_format_2.h"
-#include "session/session_crypto.h"
 
 namespace fenceline::migration::log_format_2 {
 namespace {
 
 using StatedClock = LogClock::StatedClock;
+
+constexpr std::string_view kRenewalDomain = "fenceline lease renewal v2";
 
 void record_statement(LogClock& clock, const ClockStatement& statement) {
   if (clock.is_new_statement(statement)) {
@@ -45,6 +46,20 @@ void discard_statement(LogClock& clock, ReplicaId replica) {
   }
 }
 
+LeaseRenewal sign_renewal(const crypto::PrivateKey& lease_key,
+                          const crypto::Digest& previous_digest,
+                          std::vector<SessionIdentity> released_sessions) {
+  const Bytes message = wire::encode(previous_digest, released_sessions);
+  return {std::move(released_sessions), lease_key.sign(kRenewalDomain, message)};
+}
+
+bool verify_renewal(const crypto::PublicKey& lease_key, const crypto::Digest& previous_digest,
+                    const LeaseRenewal& renewal) {
+  return crypto::verify_signature(lease_key, kRenewalDomain,
+                                  wire::encode(previous_digest, renewal.released_sessions),
+                                  renewal.signature);
+}
+
 }  // namespace fenceline::migration::log_format_2
 
 namespace fenceline::session {
@@ -53,7 +68,8 @@ namespace fenceline::session {
 bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
   ClientState& client = state_.clients.edit_state(entry.client);
   const auto renewal = wire::decode<LeaseRenewal>(entry.payload, decoder_.get_header().version);
-  if (!renewal || !client.lease || !verify_renewal(client.lease->key, client.digest, *renewal)) {
+  if (!renewal || !client.lease ||
+      !migration::log_format_2::verify_renewal(client.lease->key, client.digest, *renewal)) {
     return false;
   }
   const SessionLease lease = *client.lease;

@@ -11,7 +11,7 @@ namespace {
 struct Version1Control {
   Epoch epoch;
   Incarnation grant_holder;
-  config::Version1Grant trust_grant;
+  Version1Grant trust_grant;
   std::optional<std::array<uint8_t, 72>> trust_revocation;
   bool is_waiting = true;
   DiskTrust disk_trust = DiskTrust::kOutdated;

@@ -11,7 +11,7 @@ namespace fenceline::migration {
 // Whether `certificate` has an authentic grant for its term, and names only that term's leader.
 [[nodiscard]] inline bool is_signed_under_grant(const learner::Certificate& certificate,
                                                 const config::ClusterConfig& config) {
-  const config::Version1Grant& grant = certificate.version_1_grant;
+  const Version1Grant& grant = certificate.version_1_grant;
   const uint64_t term = certificate.opening.epoch.term;
   return grant && grant->statement.term == term && certificate.signatures.size() == 1 &&
          certificate.signatures.front().replica == config.get_leader(term) &&

@@ -8,7 +8,6 @@ constexpr std::string_view kSessionSecretDomain = "fenceline order key v1";
 constexpr std::string_view kOrderSecretDomain = "fenceline order key v2";
 constexpr std::string_view kOrderNumberDomain = "fenceline order number v2";
 constexpr std::string_view kCloseDomain = "fenceline close v7";
-constexpr std::string_view kRenewalDomain = "fenceline lease renewal v2";
 constexpr std::string_view kTimedRenewalDomain = "fenceline lease renewal v3";
 constexpr std::string_view kMacKeyDomain = "fenceline acknowledgment key v1";
 
@@ -89,20 +88,6 @@ bool verify_close(const crypto::PublicKey& client_key, const crypto::Digest& pre
   return crypto::verify_signature(
       client_key, kCloseDomain,
       wire::encode(previous_digest, statement.order_number, statement.cause), statement.signature);
-}
-
-LeaseRenewal sign_renewal(const crypto::PrivateKey& lease_key,
-                          const crypto::Digest& previous_digest,
-                          std::vector<SessionIdentity> released_sessions) {
-  const Bytes message = wire::encode(previous_digest, released_sessions);
-  return {std::move(released_sessions), lease_key.sign(kRenewalDomain, message)};
-}
-
-bool verify_renewal(const crypto::PublicKey& lease_key, const crypto::Digest& previous_digest,
-                    const LeaseRenewal& renewal) {
-  return crypto::verify_signature(lease_key, kRenewalDomain,
-                                  wire::encode(previous_digest, renewal.released_sessions),
-                                  renewal.signature);
 }
 
 crypto::Signature sign_timed_renewal(const crypto::PrivateKey& lease_key,

@@ -53,14 +53,6 @@ using AssociatedData = std::array<uint8_t, sizeof(crypto::Digest) + sizeof(uint1
                                 const crypto::Digest& previous_digest,
                                 const CloseStatement& statement);
 
-// The payload of a kLeaseRenewal entry that follows `previous_digest`.
-[[nodiscard]] LeaseRenewal sign_renewal(const crypto::PrivateKey& lease_key,
-                                        const crypto::Digest& previous_digest,
-                                        std::vector<SessionIdentity> released_sessions);
-[[nodiscard]] bool verify_renewal(const crypto::PublicKey& lease_key,
-                                  const crypto::Digest& previous_digest,
-                                  const LeaseRenewal& renewal);
-
 // The value for `renewal.signature`.
 [[nodiscard]] crypto::Signature sign_timed_renewal(const crypto::PrivateKey& lease_key,
                                                    const config::ClusterId& cluster,

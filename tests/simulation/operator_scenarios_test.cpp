@@ -67,7 +67,7 @@ TEST_F(OperatorScenario, HolderOfAVersion1GrantCannotReplaceTheHistory) {
   certificate.signatures = {
       {{holder.get_index()},
        sign_opening(certificate.opening, simulation.get_config().id, liar.get_key())}};
-  certificate.version_1_grant = sign_as_operator(config::Version1GrantStatement{epoch.term, {}});
+  certificate.version_1_grant = sign_as_operator(migration::Version1GrantStatement{epoch.term, {}});
   Bytes registers;
   memory::append_register(registers, wire::encode(certificate));
   liar.send_to(simulation.get_memory_nodes(), memory::FenceRequest{epoch, {7}});

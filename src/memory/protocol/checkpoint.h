@@ -11,6 +11,7 @@
 
 #include "config/operator_statements.h"
 #include "memory/protocol/registers.h"
+#include "migration/version_1_grant.h"
 
 namespace fenceline::memory {
 
@@ -49,7 +50,7 @@ struct CheckpointSignature {
 struct CertifiedCheckpoint {
   Checkpoint checkpoint;
   std::vector<CheckpointSignature> signatures;
-  config::Version1Grant version_1_grant;
+  migration::Version1Grant version_1_grant;
   FENCELINE_FIELDS(checkpoint, signatures, version_1_grant)
 };
 

@@ -41,10 +41,6 @@ struct LogPrefix {
 // with a uint64 term, which must not exceed the epoch's. A node reads nothing else of any register.
 [[nodiscard]] std::optional<LogPrefix> decode_anchor(ByteView certificate);
 
-// The size of a certificate with one signature and a config::Version1Grant. No other valid
-// certificate has it.
-inline constexpr size_t kVersion1GrantCertificateBytes = 266;
-
 // A view of consecutive registers, each encoded as a ByteView. Build the bytes with
 // append_register. Iteration is safe on any input and stops at a truncated register.
 struct PackedRegisters {

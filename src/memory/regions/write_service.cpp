@@ -154,7 +154,7 @@ WriteService::Refusal WriteService::write_register(ReplicaId writer, const Regis
   }
   // Readers rely on this to know that a log under a grant was stored before the upgrade.
   const ByteView certificate = record.index == 0 ? record.value : ByteView(log->get_certificate());
-  if (certificate.size() == kVersion1GrantCertificateBytes) {
+  if (certificate.size() == migration::kVersion1GrantCertificateBytes) {
     return RefusalCause::kNoPermission;
   }
   if (has_future_term(record)) {

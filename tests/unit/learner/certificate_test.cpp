@@ -40,7 +40,7 @@ TEST(Certificate, RejectsASignerOutsideTheCluster) {
 TEST(Certificate, LeaderAloneOpensOnlyALogThatMemoryNodesRefuseToWrite) {
   const auto make_granted = [](uint32_t signer, uint64_t term) {
     Certificate certificate = make_certificate(kOpening, {signer});
-    certificate.version_1_grant = sign_as_operator(config::Version1GrantStatement{term, {}});
+    certificate.version_1_grant = sign_as_operator(migration::Version1GrantStatement{term, {}});
     return certificate;
   };
   EXPECT_FALSE(is_valid(make_certificate(kOpening, {1})));
@@ -48,7 +48,7 @@ TEST(Certificate, LeaderAloneOpensOnlyALogThatMemoryNodesRefuseToWrite) {
   EXPECT_FALSE(is_valid(make_granted(1, 1)));
   Certificate granted = make_granted(1, 6);
   EXPECT_TRUE(is_valid(granted));
-  EXPECT_EQ(wire::get_encoded_size(granted), memory::kVersion1GrantCertificateBytes);
+  EXPECT_EQ(wire::get_encoded_size(granted), migration::kVersion1GrantCertificateBytes);
   granted.signatures = make_certificate(kOpening, {1, 2, 3}).signatures;
   EXPECT_FALSE(is_valid(granted));
 }
@@ -56,7 +56,7 @@ TEST(Certificate, LeaderAloneOpensOnlyALogThatMemoryNodesRefuseToWrite) {
 TEST(Certificate, NoWitnessQuorumHasTheSizeThatMemoryNodesRefuse) {
   for (Certificate certificate; certificate.signatures.size() <= kMaxNodeCount;
        certificate.signatures.emplace_back()) {
-    EXPECT_NE(wire::get_encoded_size(certificate), memory::kVersion1GrantCertificateBytes);
+    EXPECT_NE(wire::get_encoded_size(certificate), migration::kVersion1GrantCertificateBytes);
   }
 }
 

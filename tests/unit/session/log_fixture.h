@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "config/cluster_generator.h"
+#include "migration/log_format_2.h"
 #include "session/move_tokens.h"
 #include "session/session_crypto.h"
 #include "session/state_machine.h"
@@ -106,7 +107,8 @@ class SessionWriter {
   Bytes make_renewal(const crypto::PrivateKey& lease_key,
                      std::vector<SessionIdentity> released_sessions = {}) {
     return make_entry(EntryKind::kLeaseRenewal, 0,
-                      wire::encode(sign_renewal(lease_key, digest_, std::move(released_sessions))));
+                      wire::encode(migration::log_format_2::sign_renewal(
+                          lease_key, digest_, std::move(released_sessions))));
   }
   [[nodiscard]] SessionIdentity get_identity() const { return {client_, nonce_}; }
   [[nodiscard]] const crypto::Digest& get_digest() const { return digest_; }

@@ -5,6 +5,7 @@
 
 #include "crypto/aead.h"
 #include "crypto/text_encoding.h"
+#include "migration/log_format_2.h"
 #include "session/move_tokens.h"
 
 namespace fenceline::session {
@@ -70,9 +71,10 @@ TEST_F(SessionKnownAnswer, CloseSignature) {
 }
 
 TEST_F(SessionKnownAnswer, RenewalSignature) {
-  EXPECT_EQ(encode_hex(sign_renewal(client_key, move_digest, {}).signature),
-            "103be5a48baedeecf155b5932f25ef70893f7cbfd42865c61e4c3e1147cdb91e"
-            "5cf8241b2cac63262bdc4d329d0b21d18981ad97b6bacb83b95c6b8b23c57a0d");
+  EXPECT_EQ(
+      encode_hex(migration::log_format_2::sign_renewal(client_key, move_digest, {}).signature),
+      "103be5a48baedeecf155b5932f25ef70893f7cbfd42865c61e4c3e1147cdb91e"
+      "5cf8241b2cac63262bdc4d329d0b21d18981ad97b6bacb83b95c6b8b23c57a0d");
 }
 
 TEST_F(SessionKnownAnswer, AcknowledgmentMac) {
