@@ -1,6 +1,6 @@
 // Runs one copy of a matching engine: it feeds the stream to an EngineApplication, saves and loads
 // its snapshots, and publishes its messages exactly once, together with any number of other copies.
-// docs/engine.md is the guide.
+// docs/guides/engine.md is the guide.
 //
 // Thread: one at a time. Another one writes the snapshots.
 #pragma once

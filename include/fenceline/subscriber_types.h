@@ -133,7 +133,7 @@ using CatchUpCallback = std::function<void(uint64_t last_slot)>;
 enum class SubscriberSource {
   // The lowest latency, for matching engines. Each such Subscriber loads the nodes that commit.
   kMemoryNodes,
-  // One of the mirrors in cluster.toml at a time. It adds 1 to 2 ms, and does not slow trading.
+  // One of the mirrors in cluster.toml at a time. It delivers later; see docs/performance.md.
   kMirrors,
 };
 

@@ -1,5 +1,5 @@
 // The `fenceline admin` commands that change who reads the log, and for which key it is encrypted.
-// Each is safe to repeat after a failure. See docs/subscribers.md.
+// Each is safe to repeat after a failure. See docs/guides/subscribers.md.
 #pragma once
 
 #include "cli/operator_client.h"

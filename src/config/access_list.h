@@ -1,5 +1,5 @@
-// Who may read the log, and the stream keys for which clients encrypt it. See docs/subscribers.md.
-// Value types, usable on any thread.
+// Who may read the log, and the stream keys for which clients encrypt it. See
+// docs/guides/subscribers.md. Value types, usable on any thread.
 #pragma once
 
 #include <string>

@@ -1,5 +1,5 @@
 // The first step of a promotion: it fences the standby's mirrors, so that the old site gets no
-// permission to vote after a restart. See docs/site-fence.md.
+// permission to vote after a restart. See docs/internals/site-fence.md.
 //
 // Invariant: if a mirror hears the old site during the check, no mirror is changed.
 // Thread: any. The calls block.

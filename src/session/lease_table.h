@@ -1,5 +1,5 @@
-// The leases of the open sessions, as part of the replicated state. docs/leases.md describes the
-// protocol. All times are values of LogClock::lease_time.
+// The leases of the open sessions, as part of the replicated state. docs/concepts/leases.md
+// describes the protocol. All times are values of LogClock::lease_time.
 //
 // Invariant: a lease exists while it has a session, so the client count bounds the table.
 // Thread: that of its owner.

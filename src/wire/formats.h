@@ -1,6 +1,6 @@
 // The format numbers. From release 0.4.0 on, one number names the layout of frames, of the log and
 // of data directories. Earlier releases numbered the three separately, all below 7, and their
-// stored data is decoded at the number that it states. docs/upgrades.md has the rules for a change.
+// stored data is decoded at the number that it states. See docs/internals/formats.md.
 #pragma once
 
 #include "base/fields.h"

@@ -6,7 +6,7 @@
 namespace fenceline::black_box {
 namespace {
 
-// What an ingress admits beyond a limit; see docs/limits.md.
+// What an ingress admits beyond a limit; see docs/guides/limits.md.
 constexpr double kRateTolerance = 1.02;
 constexpr int64_t kBurstMs = 200;
 

@@ -1,4 +1,4 @@
-// The client side of one SoupBinTCP connection, written from docs/gateway.md alone.
+// The client side of one SoupBinTCP connection, written from docs/reference/gateway.md alone.
 //
 // Thread: that of its Poller.
 #pragma once

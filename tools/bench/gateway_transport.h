@@ -1,6 +1,6 @@
 // A Transport whose clients are SoupBinTCP members with the accounts of gateway.toml. After a
-// disconnect, a member continues on the next gateway by the resend procedure of docs/gateway.md.
-// SoupBinTCP has no reads, so those use read-only Clients.
+// disconnect, a member continues on the next gateway by the resend procedure of
+// docs/reference/gateway.md. SoupBinTCP has no reads, so those use read-only Clients.
 //
 // Thread: that of the Transport; GatewayTarget is shared by all of them.
 #pragma once

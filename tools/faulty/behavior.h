@@ -1,4 +1,4 @@
-// The ways in which a faulty replica can lie. docs/testing.md describes each.
+// The ways in which a faulty replica can lie. docs/internals/testing.md describes each.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The holder's side of a lease; docs/leases.md describes the protocol. Each session of the lease
+// The holder's side of a lease; see docs/concepts/leases.md. Each session of the lease
 // has a LeaseMember, which lends the lease its client's links. No renewal depends on a session.
 //
 // Invariants: the lease renews through more replicas than can be faulty, so it needs no

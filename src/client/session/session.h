@@ -1,6 +1,6 @@
 // A client's session: it binds the session to each new ingress by a move, verifies the
 // acknowledgments, and determines the outcome of each entry. SessionMonitor decides when it opens
-// and ends, and EntrySender when entries leave. docs/sessions.md describes the protocol.
+// and ends, and EntrySender when entries leave. docs/internals/sessions.md describes the protocol.
 //
 // Invariants: entries are confirmed in sequence, each by a quorum that attests the client's own
 // digest. An order is encrypted again only after a *fence*, an acknowledged move or the end of the

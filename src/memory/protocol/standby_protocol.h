@@ -1,5 +1,5 @@
 // The messages by which a standby site keeps the site that it replaces from voting. They travel
-// between that site's memory nodes and the standby's mirrors. See docs/site-fence.md.
+// between that site's memory nodes and the standby's mirrors. See docs/internals/site-fence.md.
 //
 // Invariant: every quorum that permits a node to vote intersects every quorum that stores a fence.
 // Thread: any; these are values.
