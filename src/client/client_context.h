@@ -77,7 +77,10 @@ struct ClientContext {
 
   // A random duration from `minimum` to twice that, which keeps clients from acting in unison.
   [[nodiscard]] Duration add_jitter(Duration minimum) const {
-    return minimum + minimum * host.generate_random<uint8_t>() / UINT8_MAX;
+    return draw_duration(minimum, 2 * minimum);
+  }
+  [[nodiscard]] Duration draw_duration(Duration minimum, Duration maximum) const {
+    return minimum + (maximum - minimum) * host.generate_random<uint8_t>() / UINT8_MAX;
   }
 };
 

@@ -251,6 +251,7 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
           [&](const session::DepositionHint& body) {
             selector_.get_rebalancer().on_leader_change(sender, body.leader);
           },
+          [&](const session::ShutdownNotice& /*body*/) { on_link_down(link); },
           [&](const config::KeyAttestationReply& body) { handle_attestations(sender, link, body); },
           // It is meant for the PromotionWatcher of a client at an earlier site.
           [](const config::PromotionNotice& /*body*/) {},

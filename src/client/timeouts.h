@@ -28,6 +28,10 @@ inline constexpr Duration kLatencyMargin = std::chrono::milliseconds(8);
 inline constexpr Duration kLatencyWindow = std::chrono::seconds(1);
 // The least delay of a rebalancing that is not urgent. Its jitter spreads the clients' handshakes.
 inline constexpr Duration kRebalanceDelay = kLatencyWindow / 2;
+// After a change of ingress and a further timeout, a client rebalances between these two delays.
+// All clients of a failed replica then need a handshake, for their new standby link.
+inline constexpr Duration kMinPostponement = kRebalanceDelay / 2;
+inline constexpr Duration kMaxPostponement = 3 * kRebalanceDelay;
 // A stay at a slow liar lasts 1 to 2 s, so the liar gets too few orders to shift a median. The
 // duration doubles with each repetition.
 inline constexpr Duration kMinAvoidance = std::chrono::seconds(10);

@@ -408,6 +408,7 @@ TimePoint ReplicaCore::advance_shutdown() {
       return phase_deadline_;
     }
     log_.resign();
+    clients_.broadcast_message(session::ShutdownNotice{});
     phase_ = Phase::kResigned;
     phase_deadline_ = now + kResignTimeout;
     return now;

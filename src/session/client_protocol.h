@@ -211,11 +211,17 @@ struct StreamKeyHint {
   FENCELINE_FIELDS(stream_key_number)
 };
 
+// The sender is stopping, and has sent its last acknowledgment. The client closes the link, since
+// the replica needs about 80 ms to close those of 2,000 clients.
+struct ShutdownNotice {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 31;
+};
+
 using ReplicaMessage =
     std::variant<Acknowledgment, DelayReply, DepositionHint, QueryReply, IngressStatus,
                  SessionEndHint, NodeReplacements, config::ReplicaMoves,
                  config::KeyAttestationReply, LeaseTimeReply, LogTimeConfirmation, LimitHint,
-                 config::PromotionNotice, StreamKeyHint>;
+                 config::PromotionNotice, StreamKeyHint, ShutdownNotice>;
 
 // ---- Operator and replica, on the node port ----
 

@@ -145,6 +145,20 @@ TEST_F(SessionScenario, CleanShutdownTransfersLeadershipWithoutATimeout) {
             simulation.get_config().tuning.leader_timeout / 2);
 }
 
+TEST_F(SessionScenario, ClientsLeaveAStoppingFollowerBeforeItsLinksClose) {
+  simulation.start_load({.mean_interval = 1ms});
+  simulation.run_for(100ms);
+  ReplicaProcess& follower = simulation.get_replica((simulation.get_leader().get_index() + 1) % 5);
+  ASSERT_GT(follower.get_metric("ingress_entries_total", std::to_string(follower.get_index())), 0U);
+  follower.get_core().begin_shutdown();
+  follower.request_round();
+  simulation.run_for(simulation.get_config().tuning.ingress_timeout);
+  EXPECT_EQ(follower.get_metric("client_links"), 0U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_LT(simulation.get_history().get_max_latency(),
+            simulation.get_config().tuning.ingress_timeout / 10);
+}
+
 TEST_F(SessionScenario, FollowerThatReadsTheResignationWithTheNewTermCountsATransfer) {
   ReplicaProcess& leader = simulation.get_leader();
   ReplicaProcess& follower = simulation.get_replica((leader.get_index() + 4) % 5);

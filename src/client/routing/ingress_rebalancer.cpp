@@ -95,8 +95,8 @@ void IngressRebalancer::schedule_rebalancing() {
 }
 
 void IngressRebalancer::postpone_rebalancing(TimePoint now) {
-  rebalance_time_ =
-      now + route_.get_timer().get_timeout() + context_.add_jitter(timeouts::kRebalanceDelay);
+  rebalance_time_ = now + route_.get_timer().get_timeout() +
+                    context_.draw_duration(timeouts::kMinPostponement, timeouts::kMaxPostponement);
 }
 
 void IngressRebalancer::rebalance_ingress(ReplicaId ingress, TimePoint now) {
