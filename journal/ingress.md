@@ -8,7 +8,7 @@ did not change that. One client could install a leader that held all others at 4
 the time stayed, and 15,000 clients collapsed after a failover.
 
 The principle is Prime's: bound the leader's work, and a deadline becomes fair. Clients lose their vote.
-[docs/internals/sessions.md](../docs/internals/sessions.md) has the result; this file has the replica side's wrong turns.
+[docs/internals/ingress.md](../docs/internals/ingress.md) has the result; this file has the replica side's wrong turns.
 
 ## Size
 
