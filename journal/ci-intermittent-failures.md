@@ -31,7 +31,8 @@ the replicas and the commands ran while random processes of each test, the scrip
 |---|---|---|
 | 20 to 300 ms, about 3 a second | 247 | 1 |
 | 200 to 1,200 ms, about every 2 s | 241 | 2 |
-| 20 to 400 ms, about 2 a second, on controls | 111 | 1 |
+| 20 to 400 ms, about 2 a second, on controls | 215 | 1 |
+| 3 to 60 ms, about 15 a second | 242 | 2 |
 
 | Test | Cause | Fix |
 |---|---|---|
@@ -39,6 +40,8 @@ the replicas and the commands ran while random processes of each test, the scrip
 | `replicas/stopped_twin_resigns_survivor`, `replicas/fast_path_starves_third_replica` | They required a certain leader seconds after a transfer, and a stall of 20 to 100 ms correctly replaces it. Reading found four more such tests | Those that judge the leader have timeouts of 2 s. The others transfer the leadership directly before their fault |
 | `replicas/new_clients_depose_majority_leader` | Five of its six leader changes followed a timeout of a connected replica | It does not count those. Under 5 pauses a second it then counted 0 to 4 changes, with a limit of 4 |
 | `admin/retention_rule_lost_on_majority` | One of the three running memory nodes was paused for about as long as `admin` waits, which is 1 s | None |
+| `gateway/slow_proxy_repeats_orders` | An order got no answer for 60 s, which looked like a lost acknowledgment; 6,410 further logins all got theirs. The test's member closed its socket while its thread was about to read it. The next member got the same descriptor number, and the old thread read its answer: 173 of 6,593 times against a stub under pauses | The close waits for the read: 0 of 4,468 |
+| `replicas/fast_path_starves_third_replica`, after its repair | With four memory nodes and 15 pauses a second, the log stayed on the backup path for 30 s, so the set-up failed | None |
 | None seen; found by reading | SIGSTOP reaches one thread, and the others run until that one is scheduled. Tests sent their next packet at once | The harness waits until the process has stopped |
 
 ## Failures that were left
