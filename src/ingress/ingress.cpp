@@ -408,6 +408,17 @@ void Ingress::report_deposition(ReplicaId previous_leader) {
   }
   // The log does not show which clients moved to that leader while it committed nothing.
   clients_.broadcast_message(session::DepositionHint{previous_leader});
+  // A client follows a hint up to 2 s later, and would then reach a restarted replica that is still
+  // catching up. update_hints needs as long to visit all clients.
+  for (ClientId client; client.value < context_.state.get_clients().size(); ++client.value) {
+    for (const wire::LinkId link : clients_.get_links(client)) {
+      session::IngressStatus& status = clients_.find_link(link)->status;
+      if (status.preferred_ingress == previous_leader) {
+        status.preferred_ingress = context_.self;
+        context_.host.send(link, status);
+      }
+    }
+  }
 }
 
 void Ingress::send_status(wire::LinkId link, ClientLink& client_link) {

@@ -159,6 +159,25 @@ TEST_F(SessionScenario, ClientsLeaveAStoppingFollowerBeforeItsLinksClose) {
             simulation.get_config().tuning.ingress_timeout / 10);
 }
 
+TEST_F(SessionScenario, DepositionWithdrawsTheHintToThatLeader) {
+  ReplicaProcess& leader = simulation.get_leader();
+  ReplicaProcess& follower = simulation.get_replica((leader.get_index() + 2) % 5);
+  ScriptedPeer& client = simulation.add_scripted_peer(to_principal(ClientId{1}));
+  client.send_to({&follower}, session::IngressStatusRequest{});
+  const auto get_last_hint = [&] {
+    const auto statuses = client.get_received<session::IngressStatus>();
+    return statuses.empty() ? UINT32_MAX : statuses.back().preferred_ingress.value;
+  };
+  ASSERT_TRUE(simulation.run_until([&] { return get_last_hint() == leader.get_index(); }));
+  client.clear_received();
+  leader.get_core().begin_shutdown();
+  leader.request_round();
+  ASSERT_TRUE(simulation.run_until([&] { return get_last_hint() != UINT32_MAX; }));
+  EXPECT_EQ(client.get_received<session::DepositionHint>().size(), 1U);
+  EXPECT_EQ(client.get_received<session::IngressStatus>()[0].preferred_ingress.value,
+            follower.get_index());
+}
+
 TEST_F(SessionScenario, FollowerThatReadsTheResignationWithTheNewTermCountsATransfer) {
   ReplicaProcess& leader = simulation.get_leader();
   ReplicaProcess& follower = simulation.get_replica((leader.get_index() + 4) % 5);
