@@ -3,6 +3,7 @@ from collections.abc import Iterable
 from os import PathLike
 from typing import Any
 
+from fenceline._submission import Payload
 from fenceline.records import DeliveredOrder, OrderOutcome, SessionEvent
 
 _Error = tuple[int, str]
@@ -95,6 +96,7 @@ class Subscriber:
         preferred_mirror_id: int | None,
         is_matching_engine: bool,
         name: str,
+        can_omit_leading_session_events: bool,
         /,
     ) -> None: ...
     def get_generation(self) -> int | None: ...
@@ -108,7 +110,7 @@ class Subscriber:
 class EngineOutput:
     """The effects of one event. It is valid during the call that receives it."""
 
-    def send_message(self, recipient_id: int, payload: bytes, /) -> bool:
+    def send_message(self, recipient_id: int, payload: Payload, /) -> bool:
         """Delivers `payload` exactly once. Logs an invalid size or recipient, and returns False."""
     def set_timer(self, timer_id: int, deadline_ns: int, /) -> None:
         """Causes apply_timer at a Unix time of the log. It replaces a pending `timer_id`."""

@@ -47,6 +47,7 @@ class _SubscriberBase(ABC):
         delivered_batch_count: int | None = None,
         last_event_batch: int | None = None,
         batch_event_count: int = 0,
+        can_omit_leading_session_events: bool = False,
         should_follow: bool = True,
         source: Literal["memory-nodes", "mirrors"] = "memory-nodes",
         preferred_mirror_id: int | None = None,
@@ -66,6 +67,8 @@ class _SubscriberBase(ABC):
         Iteration raises HISTORY_CHANGED if a restore has abandoned that slot or a delivered one.
         `position` is a value of get_position or its text. It replaces `from_slot`, `generation`
         and the three arguments after it, which are its fields.
+        With `can_omit_leading_session_events`, iterate_events starts at a retained `from_slot` even
+        if retention has removed session events that precede it.
 
         With the `source` "mirrors", it follows one mirror at a time, starting with
         `preferred_mirror_id` or a random one, and puts no load on the nodes that commit.
@@ -91,6 +94,7 @@ class _SubscriberBase(ABC):
             preferred_mirror_id,
             is_matching_engine,
             name,
+            can_omit_leading_session_events,
         )
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.ref(poller)

@@ -23,13 +23,16 @@ Integer convert_integer(py::handle argument, std::string_view name) {
 
 py::object send_message(EngineOutput& output, Arguments arguments) {
   const auto recipient_id = convert_integer<uint32_t>(arguments[0], "recipient_id");
-  PyObject* payload = arguments[1];
-  if (PyBytes_Check(payload) == 0) {
-    throw py::type_error(
-        fmt::format("payload has the type {}; pass bytes", Py_TYPE(payload)->tp_name));
+  if (PyObject_CheckBuffer(arguments[1]) == 0) {
+    throw py::type_error(fmt::format("payload has the type {}; pass a bytes-like object",
+                                     Py_TYPE(arguments[1])->tp_name));
   }
-  const std::string_view bytes(PyBytes_AS_STRING(payload), PyBytes_GET_SIZE(payload));
-  return py::bool_(output.send_message(recipient_id, bytes).has_value());
+  // It copies any other buffer than `bytes`.
+  const auto payload = py::reinterpret_steal<py::bytes>(PyBytes_FromObject(arguments[1]));
+  if (!payload) {
+    throw py::error_already_set();
+  }
+  return py::bool_(output.send_message(recipient_id, std::string_view(payload)).has_value());
 }
 
 py::object set_timer(EngineOutput& output, Arguments arguments) {

@@ -294,7 +294,7 @@ struct BoundSubscriber {
   BoundSubscriber(Poller& poller, Cluster cluster, const PositionFields& position,
                   bool should_follow, bool should_use_mirrors,
                   std::optional<uint32_t> preferred_mirror_id, bool is_matching_engine,
-                  std::string name)
+                  std::string name, bool can_omit_leading_session_events)
       : poller(poller),
         cluster(std::move(cluster)),
         options{
@@ -303,6 +303,7 @@ struct BoundSubscriber {
             .on_session_event =
                 [this](const SessionEvent& event) { append_event(create_event_record(event)); },
             .on_error = [this](const Error& cause) { record_error(cause); },
+            .can_omit_leading_session_events = can_omit_leading_session_events,
             .source =
                 should_use_mirrors ? SubscriberSource::kMirrors : SubscriberSource::kMemoryNodes,
             .preferred_mirror_id = preferred_mirror_id,
@@ -510,7 +511,7 @@ void define_module(py::module_& module) {
 
   py::class_<BoundSubscriber>(module, "Subscriber")
       .def(py::init<Poller&, Cluster, const PositionFields&, bool, bool, std::optional<uint32_t>,
-                    bool, std::string>())
+                    bool, std::string, bool>())
       .def("get_generation", &BoundSubscriber::get_generation)
       .def("get_position",
            [](const BoundSubscriber& bound) { return to_fields(bound.get_position()); })

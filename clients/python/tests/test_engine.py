@@ -62,7 +62,7 @@ class Recorder(EngineApplication):
         self.events.append(f"{event.client_id} {event.is_open}")
 
     def apply_timer(self, timer: TimerEvent, output: EngineOutput) -> None:
-        output.send_message(1, b"timer %d" % timer.timer_id)
+        output.send_message(1, memoryview(b"a timer %d" % timer.timer_id)[2:])
 
     def save_state(self) -> bytes:
         return json.dumps(self.events).encode()
@@ -146,7 +146,7 @@ def test_misuse_raises(cluster: Path) -> None:
 
 @pytest.mark.parametrize(
     "arguments, text",
-    [((1, "text"), "pass bytes"), ((-1, b"x"), "recipient_id is -1"), ((1,), "2 arguments")],
+    [((1, "text"), "bytes-like"), ((-1, b"x"), "recipient_id is -1"), ((1,), "2 arguments")],
 )
 def test_invalid_argument_raises(cluster: Path, arguments: tuple[Any, ...], text: str) -> None:
     with pytest.raises(TypeError, match=text):

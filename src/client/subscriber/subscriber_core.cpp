@@ -179,7 +179,12 @@ TimePoint SubscriberCore::poll() {
       (!stream_->decoder.is_blocked() || !generation_ ||
        unreported_error_->code == ErrorCode::kHistoryChanged) &&
       options_.on_error) {
-    options_.on_error(*std::exchange(unreported_error_, std::nullopt));
+    Error error = *std::exchange(unreported_error_, std::nullopt);
+    if (is_out_of_retention_) {
+      // The source counts only batches.
+      error.message = fmt::format("cannot continue at slot {}: {}", get_next_slot(), error.message);
+    }
+    options_.on_error(error);
   }
   return needs_poll_ ? host_.get_time() : deadline;
 }

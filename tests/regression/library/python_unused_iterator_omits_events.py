@@ -5,14 +5,20 @@ iterate_orders and never advances it; with --control it creates none.
 """
 from cluster_harness import LIGHT, Cluster, run_checked, wait_until
 from fenceline import ErrorCode, FencelineError, Subscriber
-from verdict import IS_CONTROL, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 # A short interval lets an idle log reach its checkpoints within seconds.
 TUNING = {**LIGHT, "checkpoint_interval_bytes": 8192, "segment_bytes": 4 << 20}
 
 
-def read_events(has_unused_iterator: bool) -> object:
-    with Subscriber(cluster.dir, from_slot=6, should_follow=False, timeout=60) as subscriber:
+def read_events(has_unused_iterator: bool, can_omit_events: bool = False) -> object:
+    with Subscriber(
+        cluster.dir,
+        from_slot=6,
+        can_omit_leading_session_events=can_omit_events,
+        should_follow=False,
+        timeout=60,
+    ) as subscriber:
         if has_unused_iterator:
             subscriber.iterate_orders()
         try:
@@ -29,4 +35,12 @@ with Cluster(tuning=TUNING) as cluster:
     if not wait_until(lambda: read_events(False) is ErrorCode.OUT_OF_RETENTION, 120):
         fail_setup("retention did not remove the session events")
     result = read_events(has_unused_iterator=not IS_CONTROL)
-    finish(result is ErrorCode.OUT_OF_RETENTION, f"expected OUT_OF_RETENTION; got {result!r}")
+    if result is not ErrorCode.OUT_OF_RETENTION:
+        fail_test(f"expected OUT_OF_RETENTION; got {result!r}")
+    errors = cluster.run("tail", "--events", "--no-follow", "--from", 6, timeout=60)[2]
+    if "cannot continue at slot 6" not in errors:
+        fail_test(f"expected an error that names slot 6; got {errors!r}")
+    run_checked(cluster, "admin", "set-retention", "--max-age", 3600, "--force")
+    # A removal that is still in progress can overtake a subscriber.
+    is_started = wait_until(lambda: read_events(False, can_omit_events=True) == [], 60) is not None
+    finish(is_started, f"expected can_omit_leading_session_events to start a stream: {is_started}")
