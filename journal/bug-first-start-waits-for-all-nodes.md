@@ -34,3 +34,11 @@ and the one that never ran would replace the log. A cluster with two nodes down 
 
 Seed 3472 of `bbb220f` is probably the same bug. A node crashes before its first start is durable, and returns formatted. Under lasting link cuts it keeps waiting,
 and no session opens. This is from the seed's log; it was not reduced to a scenario.
+
+## A power cut in the first start
+
+Seeds 5942 and 5944 of `45b90f5f`, the only failures among seeds 201 to 6,000, cut the power 3 and 13 ms after the first start. Three disks had stored it, and two were still formatted.
+No session opened. The nodes cannot tell this from a power cut in which two disks of a trading cluster were replaced. Three disks then need `vote-from-disk`, because one
+could be rolled back. The simulated operator does not run it in this case, so the simulator reports such seeds.
+
+`NewClusterScenario.PowerCutInTheFirstStart*` tries each number of stored disks. Only three need the command, and service follows it within 5 s.

@@ -397,6 +397,31 @@ TEST(NewClusterScenario, WaitsUntilEveryMemoryNodeHasAnswered) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// Three disks beside two formatted ones are as few as after the loss of two in a power cut.
+TEST(NewClusterScenario, PowerCutInTheFirstStartNeedsAnOperatorOnlyIfThreeDisksHaveStoredIt) {
+  for (uint32_t stored_count = 0; stored_count <= 5; ++stored_count) {
+    SCOPED_TRACE(stored_count);
+    Simulation simulation;
+    for (uint32_t index = stored_count; index < 5; ++index) {
+      simulation.get_memory_node(index).get_disk().set_latency(1s, 1s);
+    }
+    simulation.get_network().cut_both_ways(simulation.get_replicas(),
+                                           simulation.get_memory_nodes());
+    simulation.run_for(100ms);
+    for (uint32_t index = 0; index < 5; ++index) {
+      simulation.get_memory_node(index).cut_power();
+      simulation.get_memory_node(index).get_disk().set_latency(100us, 100us);
+    }
+    simulation.heal();
+    if (stored_count == 3) {
+      EXPECT_FALSE(simulation.wait_until_ready());
+      simulation.attest_disks({0, 1, 2});
+    }
+    simulation.end_outage();
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+  }
+}
+
 // One of nine replicas is connected at any time. The client tries them in ascending order.
 TEST(ManyReplicasScenario, ClientFindsTheConnectedReplicaWhileThatChanges) {
   SimulationOptions options;
@@ -448,6 +473,33 @@ TEST(ManyReplicasScenario, ReadTriesEachIsolatedReplicaOnce) {
     }
     EXPECT_THAT(check_promises(simulation), IsEmpty());
   }
+}
+
+// Each new client that first tries replica 4 leaves a bundle there, and then moves on.
+TEST(CrashOnlyLinkCutScenario, PassingClientsOfAnIsolatedFollowerDeposeNoLeader) {
+  constexpr uint32_t kClientCount = 21;
+  SimulationOptions options;
+  options.cluster.max_byzantine_replicas = 0;
+  options.cluster.client_count = kClientCount;
+  Simulation simulation(options);
+  for (uint32_t index = 1; index < kClientCount; ++index) {
+    simulation.get_client(index).crash();
+  }
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.get_network().cut_both_ways(simulation.get_replicas({4}),
+                                         simulation.get_replicas({0, 1, 2, 3}));
+  // The end of its links makes replica 4 start one term.
+  simulation.run_for(5s);
+  const uint64_t term = simulation.get_epoch().term;
+  for (uint32_t index = 1; index < kClientCount; ++index) {
+    simulation.get_client(index).start();
+    for (Duration time{}; time < 1s; time += 50ms) {
+      simulation.get_client(0).submit_orders(1);
+      simulation.run_for(50ms);
+    }
+  }
+  EXPECT_EQ(simulation.get_epoch().term, term);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
 }  // namespace
