@@ -23,6 +23,13 @@ starts the existing early move. The longest wait fell from 8.1 s to 2.5 s, and i
 In an outage or an overload that silences all replicas, a waiting client with a raised timeout holds n − w + 1 links instead of two.
 An idle client still keeps its raised timeout.
 
+## A second cause
+
+The test later failed in 1 of 8 runs, and in 4 of 6 with 100 clients, with waits of 5 to 6 s. A trace of each check showed that the slow period had
+also used three or four of a client's four early moves. Only an expired timeout renewed them, so the client then spent 4 s at the second silent replica.
+They are now also renewed when the last pending request completes. Renewing them at every completion would let false replies move a busy client at each check.
+
 ## Test
 
 `network/silent_standby_holds_raised_timeout` failed before the fix. `--hang` selects the second variant.
+`RaisedTimeoutScenario.EarlyMovesOfEarlierOrdersDoNotLimitThoseOfTheNext` fails without the second fix.

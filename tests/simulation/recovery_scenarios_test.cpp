@@ -139,6 +139,24 @@ TEST_F(RaisedTimeoutScenario, LiarsGetTheConfiguredTimeoutOnceTheNetworkIsFast) 
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// Each order waits for one early move, which keeps the timeout raised.
+TEST_F(RaisedTimeoutScenario, EarlyMovesOfEarlierOrdersDoNotLimitThoseOfTheNext) {
+  ASSERT_TRUE(simulation.wait_until_ready());
+  const uint64_t timeout_count = count_timeouts();
+  for (int order_count = 0; order_count < 6; ++order_count) {
+    simulation.heal();
+    simulation.run_for(100ms);
+    const ReplicaId ingress = client.get_core().get_ingress().value();
+    simulation.get_network().hold_frames({&client}, simulation.get_replicas({ingress.value}));
+    client.submit_orders(1);
+    ASSERT_TRUE(simulation.wait_until_ready());
+  }
+  EXPECT_EQ(client.get_metric("slow_ingresses_total"), 6U);
+  EXPECT_EQ(count_timeouts(), timeout_count);
+  simulation.heal();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 // A commit takes 700 ms, so every move misses the configured timeout.
 class SlowLogScenario : public testing::Test {
  protected:

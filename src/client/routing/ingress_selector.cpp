@@ -13,8 +13,9 @@ using session::to_mask;
 // A move discards the entries that the ingress has queued. A client with no other link would
 // therefore never reach the head of a long queue, if it moved there again after each timeout.
 constexpr uint8_t kTimeoutsPerRepeatedMove = 5;
-// Bounds the moves before a raised timeout, until one expires. Replies to a probe can be false,
-// and omit delays on the client's side, so unlimited moves could each supersede the last.
+// Bounds the moves before a raised timeout, until one expires or no request is pending. Replies to
+// a probe can be false, and omit delays on the client's side, so unlimited moves could each
+// supersede the last.
 constexpr uint32_t kEarlyMovesPerFault = 2;
 // Two liars that trickle the client's bytes then cost it 3 s, with the default timeout.
 constexpr uint8_t kMaxPostponedChecks = 2;
@@ -91,6 +92,7 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
   rebalancer_.set_idle(oldest_request_time == kNoDeadline);
   if (const std::optional<Duration> latency = timer_.update_requests(oldest_request_time, now)) {
     record_completion(*latency, now);
+    early_move_count_ = oldest_request_time == kNoDeadline ? 0 : early_move_count_;
   }
   if (ingress_ && now >= timer_.get_check_time()) {
     check_ingress(*ingress_, oldest_request_time, now);

@@ -87,7 +87,7 @@ class IngressSelector final : public QueryRoute {
   State state_ = State::kConnecting;
   bool has_congestion_ = false;
   bool is_hedge_due_ = false;
-  // The moves that probes have caused since the last timeout.
+  // The moves that probes have caused since the last timeout or idle period.
   uint8_t early_move_count_ = 0;
   session::ReplicaMask storage_full_reporters_ = 0;
   // The ingresses that have failed since the last rebalancing.
