@@ -65,6 +65,22 @@ Only the last was built; the other verdicts are estimates. One run each at 10 Mb
 | 300 resumptions, whose answers take 7.4 s | shared | 23.8 s | 11.2 s |
 | | own | 58 s | 22.8 s |
 
+## A shorter queue on near links
+
+`network/many_readers_fill_downlink` later failed in 4 of 35 runs; its longest waits were 2.1 to 6.0 s. The windows of five replicas held more than the link's queue of 50 ms,
+so the link dropped packets all the time, and acknowledgments waited for TCP's retransmissions. These runs had a load average of about 130:
+
+| Queueing time | Least window | Longest order wait | Dropped packets |
+|---|---|---|---|
+| 100 ms | 32 KiB | 2.5, 2.9, 3.9 s | 977 to 1,804 |
+| 100 ms | 8 KiB | 2.1, 2.4 s | 1,480 to 1,609 |
+| 42 ms | 32 KiB | 2.4, 3.1, 3.1, 6.0 s | 314 to 593 |
+| 42 ms | 16 KiB | 0.9, 1.1, 1.2, 1.2 s | 168 to 401 |
+| 42 ms | 8 KiB | 1.1, 1.1 s | 141 to 246 |
+
+Neither change suffices alone. The time is now twice the lowest latency, between 42 and 100 ms, and the least window is proportional to it, so a link with 50 ms of latency
+behaves as before. With 16 KiB on every link, `AnswerWindowTest.DistantLinkGetsAGrowingWindow` failed. The cost is that a poller has two slow reads of 8 KB outstanding at a near replica instead of four.
+
 ## Still open
 
 300 resumptions on their own links miss the limit of 12.4 s. Their handshakes share the link and are outside the window, which is a guess at the cause.

@@ -47,6 +47,8 @@ set(load_tests
     gateway/gateway_failover_rejects_logins
     network/hundred_resumptions_fill_downlink
     network/many_readers_fill_downlink
+    network/many_resumptions_fill_downlink
+    network/many_resumptions_fill_shared_downlink
     network/twenty_readers_fill_downlink
     network/replay_livelock_on_shared_link
     overload/accepted_large_orders_wait

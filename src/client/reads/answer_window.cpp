@@ -3,7 +3,7 @@
 namespace fenceline::client {
 namespace {
 
-// The windows of five replicas then take 130 ms at 10 Mbit/s.
+// At the longest queueing time. The windows of five replicas then take 130 ms at 10 Mbit/s.
 constexpr size_t kMinWindowBytes = 32 * kKiB;
 
 }  // namespace
@@ -31,7 +31,7 @@ bool AnswerWindow::Ticket::try_grant(TimePoint now) {
   }
   window_.remove_expired(lane, now);
   if (window_.is_limiting() &&
-      lane.granted_bytes >= std::max(kMinWindowBytes, lane.answered_bytes)) {
+      lane.granted_bytes >= std::max(window_.get_min_bytes(), lane.answered_bytes)) {
     return false;
   }
   lane.waiters.erase(rank_);
@@ -70,11 +70,22 @@ void AnswerWindow::record_answer(ReplicaId sender, size_t size_bytes, const Tick
   }
 }
 
+// Answers that overflow the link's queue make the acknowledgments wait for TCP's retransmissions.
+// Only a distant link gets a longer time, because its window needs that to grow.
+Duration AnswerWindow::get_queueing_time() const {
+  return std::clamp(2 * min_latency_.value_or(Duration{}), ingress_timeout_ / 12,
+                    ingress_timeout_ / 5);
+}
+
+size_t AnswerWindow::get_min_bytes() const {
+  return kMinWindowBytes * (5 * get_queueing_time()).count() / ingress_timeout_.count();
+}
+
 void AnswerWindow::remove_expired(Lane& lane, TimePoint now) const {
   while (!lane.grants.empty() && lane.grants.begin()->first.first + get_grant_lifetime() <= now) {
     lane.remove_grant(lane.grants.begin()->first);
   }
-  const Duration horizon = min_latency_.value_or(Duration{}) + ingress_timeout_ / 5;
+  const Duration horizon = min_latency_.value_or(Duration{}) + get_queueing_time();
   for (; !lane.answers.empty() && lane.answers.front().first + horizon < now;
        lane.answers.pop_front()) {
     lane.answered_bytes -= lane.answers.front().second;

@@ -4,8 +4,8 @@
 //
 // A query that can have a large answer needs a *grant* before it is sent. Each replica has its own
 // queue and window, so one that hangs blocks no other. The window is what that replica has
-// delivered within the lowest latency plus a fifth of the ingress timeout. While the answers are
-// small, no query waits.
+// delivered within the lowest latency plus a twelfth of the ingress timeout, or up to a fifth on a
+// distant link. While the answers are small, no query waits.
 // Limit: a QueryChannel has one waiting ticket at a time, so the clients take turns.
 // Thread: the poller's.
 #pragma once
@@ -88,6 +88,8 @@ class AnswerWindow {
   [[nodiscard]] Duration get_grant_lifetime() const {
     return min_latency_.value_or(Duration{}) + ingress_timeout_ / 2;
   }
+  [[nodiscard]] Duration get_queueing_time() const;
+  [[nodiscard]] size_t get_min_bytes() const;
   void remove_expired(Lane& lane, TimePoint now) const;
 
   Duration ingress_timeout_;

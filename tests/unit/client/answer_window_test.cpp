@@ -73,14 +73,14 @@ TEST_F(AnswerWindowTest, FirstSmallAnswerReleasesAllQueries) {
   EXPECT_THAT(poll_queries(), SizeIs(199));
 }
 
-TEST_F(AnswerWindowTest, SlowLinkQueuesAFifthOfTheTimeout) {
+TEST_F(AnswerWindowTest, SlowLinkQueuesATwelfthOfTheTimeout) {
   add_queries(500);
   for (int count = 0; count < 400; ++count) {
     const size_t index = poll_queries().at(0);
     now += 10ms;
     answer_query(index);
   }
-  EXPECT_THAT(poll_queries(), SizeIs(12));
+  EXPECT_THAT(poll_queries(), SizeIs(6));
 }
 
 TEST_F(AnswerWindowTest, DistantLinkGetsAGrowingWindow) {
