@@ -9,6 +9,7 @@ from pathlib import Path
 
 from verdict import expect_failure
 
-expect_failure()
+# An engine that stalls until its stop has not applied the close, and then continues.
+expect_failure(is_timing_dependent=True)
 sys.argv += ["--close", "--one-snapshot"]
 runpy.run_path(str(Path(__file__).with_name("restore_after_quiet_period_stops_engine.py")))
