@@ -1,4 +1,4 @@
-// Data that releases 0.1.0 to 0.3.0 wrote. tests/fixtures/write-* describe it.
+// Data that releases 0.1.0 to 0.4.0 wrote. tests/fixtures/write-* describe it.
 #include <fstream>
 
 #include <gmock/gmock.h>
@@ -428,6 +428,11 @@ Fixture make_release_0_3_fixture() {
 INSTANTIATE_TEST_SUITE_P(Release0_3, UpgradeTest, testing::Values(make_release_0_3_fixture()),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Release0_3, DiskUpgradeTest, testing::Values(make_release_0_3_fixture()),
+                         testing::PrintToStringParamName());
+
+INSTANTIATE_TEST_SUITE_P(Release0_4, UpgradeTest,
+                         testing::Values(Fixture{"release-0.4.0.tar.xz", "disk/cluster", "disk",
+                                                 /*has_retired_keys=*/true}),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""A cluster on the data of tests/fixtures/write-release-0.3.0, stage `retained`."""
+"""A cluster on the data of tests/fixtures/write-release, stage `retained`."""
 import shutil
 import subprocess
 import tomllib
@@ -6,15 +6,16 @@ from pathlib import Path
 
 from cluster_harness import LIGHT, Cluster
 
-ARCHIVE_PATH = Path(__file__).parents[2] / "fixtures/release-0.3.0.tar.xz"
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
 
 class ReleaseCluster(Cluster):
     """Its nodes have their high-water marks, as in an upgrade without a reboot."""
 
-    def __init__(self) -> None:
+    def __init__(self, release: str = "0.3.0") -> None:
         super().__init__()
-        subprocess.run(["tar", "-xf", ARCHIVE_PATH, "-C", self.root, "retained"], check=True)
+        archive_path = FIXTURE_DIRECTORY / f"release-{release}.tar.xz"
+        subprocess.run(["tar", "-xf", archive_path, "-C", self.root, "retained"], check=True)
         self.stage_directory = self.root / "retained"
         shutil.rmtree(self.dir)
         shutil.move(self.stage_directory / "cluster", self.dir)

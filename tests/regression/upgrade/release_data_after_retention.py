@@ -1,15 +1,19 @@
 """The history, lease, gateway index and engine snapshot of release 0.3.0 must open whole.
 
 Retention has removed the slots behind the index's messages and the snapshot's trades, so neither
-can have been rebuilt.
+can have been rebuilt. --release-0.4 opens the data of release 0.4.0, with its controls, named
+subscriber and drop copy.
 """
 import json
 import re
+import sys
 
 from cluster_harness import BIN, PIPE, run_checked, wait_until
-from gateway_support import Gateway, read_log_records
+from gateway_support import Gateway, Member, read_log_records, run_admin
 from release_fixture import ReleaseCluster
 from verdict import fail_test, finish
+
+RELEASE = "0.4.0" if "--release-0.4" in sys.argv else "0.3.0"
 
 
 def expect_equal(subject: str, actual: object, expected: object) -> None:
@@ -17,7 +21,17 @@ def expect_equal(subject: str, actual: object, expected: object) -> None:
         fail_test(f"expected {subject} {str(expected)[:400]}; got {str(actual)[:400]}")
 
 
-with ReleaseCluster() as cluster:
+def expect_recorded_messages(port: int, username: str, file_name: str) -> None:
+    session_name, messages = json.loads((stage / file_name).read_text())
+    member = Member(port, username, 1, session_name, login_timeout=30)
+    member.wait_for_messages(len(messages), 30)
+    actual = [message.hex() for message in list(member.messages.values())]
+    # A drop copy continues with the session events that followed its recording.
+    expect_equal(file_name, actual[:len(messages)] if username == "FIRM" else actual, messages)
+    member.log_out()
+
+
+with ReleaseCluster(RELEASE) as cluster:
     stage = cluster.stage_directory
     stream = (stage / "stream").read_text()
     orders = [json.loads(line) for line in stream.splitlines()]
@@ -27,18 +41,22 @@ with ReleaseCluster() as cluster:
     expect_equal("the first slot", status["first_slot"], orders[0]["slot"])
     expect_equal("the retention rule", status["retention"]["max_bytes"], 10**9)
     arguments = ("--from", orders[0]["slot"], *generation, "--no-follow", "--json")
-    # Release 0.3.0 printed no order numbers.
-    rows = re.sub(r'"order_number": \d+, ', "", run_checked(cluster, "tail", *arguments))
+    if RELEASE == "0.3.0":
+        # It printed no order numbers.
+        rows = re.sub(r'"order_number": \d+, ', "", run_checked(cluster, "tail", *arguments))
+    else:
+        rows = run_checked(cluster, "tail", "--subscriber", "risk", *arguments)
+        clients = json.loads(run_admin(cluster, "list-clients", "--json"))["clients"]
+        controls = clients[1]["limit"]["orders_per_second"], clients[4]["state"]
+        expect_equal("the controls", controls, (5000, "suspended"))
     expect_equal("the stream", rows, stream)
 
-    session_name, messages = json.loads((stage / "messages.json").read_text())
     index_directory = cluster.dir / "data/gateway-12050"
     gateway = Gateway(cluster, options=("--threads", 1, "--index-directory", index_directory))
     gateway.wait_until_healthy()
-    member = gateway.log_in(0, 1, session_name=session_name)
-    member.wait_for_messages(len(messages))
-    expect_equal("the messages", [message.hex() for message in member.messages.values()], messages)
-    member.log_out()
+    expect_recorded_messages(gateway.order_port, "C0", "messages.json")
+    if RELEASE != "0.3.0":
+        expect_recorded_messages(gateway.feed_port, "FIRM", "drop-copy.json")
 
     def has_expired_lease() -> bool:
         records = read_log_records(cluster, "--from", orders[-1]["slot"], *generation)
@@ -48,7 +66,8 @@ with ReleaseCluster() as cluster:
         fail_test("expected the lease of the engine's session to expire")
 
     snapshot_path = stage / "engine-snapshot"
-    book = json.loads(snapshot_path.read_text().splitlines()[0])
+    book_path = snapshot_path if RELEASE == "0.3.0" else stage / "engine-summary.json"
+    book = json.loads(book_path.read_text().splitlines()[0])
     output = run_checked(cluster, "submit", "--client", 1, input="SELL 1 50\nBUY 1 50\n")
     last_slot = json.loads(output.splitlines()[-1])["slot"]
     engine = cluster.popen(
