@@ -369,7 +369,8 @@ Result<memory::PackedRegisters> ClusterSnapshot::read_batch_run(size_t node, uin
                                                  : make_absence_error();
     return shared ? shared : make_absence_error();
   }
-  if (first_batch < views_[node].get_checkpoint().batch_count) {
+  if (first_batch < views_[node].get_checkpoint().batch_count ||
+      reader.is_streaming_history(first_batch, end_batch)) {
     return reader.read_history(first_batch, end_batch);
   }
   const auto log = std::find_if(untrimmed_logs_.rbegin(), untrimmed_logs_.rend(),

@@ -48,6 +48,10 @@ class NodeReader {
                                                              uint64_t end_batch);
   [[nodiscard]] Result<memory::LogRun> read_registers(Epoch epoch, uint64_t first_index,
                                                       uint64_t end_index);
+  // Whether read_history of this range would continue a stream, which any other read discards.
+  [[nodiscard]] bool is_streaming_history(uint64_t first_batch, uint64_t end_batch) const {
+    return streamed_range_ == StreamedRange{first_batch, end_batch};
+  }
   // Makes read_registers bypass the node's RAM.
   void require_disk_reads() { must_read_disk_ = true; }
   // Makes read_view and read_registers show the logs from which the node abstains, as sealing it
