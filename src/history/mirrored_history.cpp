@@ -89,9 +89,8 @@ tl::unexpected<Error> make_gap_error(MirrorId id, uint64_t batch,
   }
   return make_error(ErrorCode::kUnavailable,
                     "mirror-{0} has later history than the other sources, but no longer batch {1}, "
-                    "which connects them. Start a server that holds it; or else save that history "
-                    "with `fenceline tail --source mirrors --mirror {0}`, and give it up with "
-                    "--ignore-mirrors",
+                    "which connects them. Start a server that holds it; or else stop mirror-{0}, "
+                    "keep its data directory, and give that history up with --ignore-mirrors",
                     id.value, batch);
 }
 
