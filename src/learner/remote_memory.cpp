@@ -97,6 +97,7 @@ void RemoteMemory::set_report_pace(memory::ReportPace pace) {
 
 uint64_t RemoteMemory::start_sync(MemoryNodeId node) {
   send(node, memory::SyncRequest{++last_request_id_});
+  connections_[node.value].last_sync_request_id = last_request_id_;
   return last_request_id_;
 }
 

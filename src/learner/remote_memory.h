@@ -103,6 +103,9 @@ class RemoteMemory {
   [[nodiscard]] bool has_synced(MemoryNodeId node, uint64_t request_id) const {
     return connections_[node.value].last_synced_id >= request_id;
   }
+  [[nodiscard]] bool has_pending_sync(MemoryNodeId node) const {
+    return !has_synced(node, connections_[node.value].last_sync_request_id);
+  }
 
   // Sends every node a PingRequest, and returns its identifier.
   uint64_t start_ping(ByteView padding);
@@ -191,6 +194,7 @@ class RemoteMemory {
     uint64_t generation = 0;
     // The node is active, but its view is empty because `generation` is an earlier one.
     bool is_active_in_earlier_generation = false;
+    uint64_t last_sync_request_id = 0;
     uint64_t last_synced_id = 0;
     uint64_t last_ping_id = 0;
     WallTime ping_wall_time;

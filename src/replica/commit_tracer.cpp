@@ -156,6 +156,16 @@ WaitTarget CommitTracer::find_decision_target() const {
   if (const learner::NodeSet followers = find_missing_echoes(); followers.any()) {
     return {WaitCause::kEchoes, followers};
   }
+  // The opening of an epoch waits for syncs, and writes nothing until a majority has answered.
+  const size_t node_count = context_.config.get_memory_node_count();
+  learner::NodeSet unsynced_nodes;
+  for (uint32_t index = 0; index < node_count; ++index) {
+    unsynced_nodes[index] =
+        remote_.has_pending_sync({index}) || get_node_position(index).first < log_.get_epoch();
+  }
+  if (node_count - unsynced_nodes.count() < quorums_.memory_majority) {
+    return {WaitCause::kMemoryNodes, unsynced_nodes};
+  }
   return {WaitCause::kLeader, to_node_set(log_.get_leader())};
 }
 
