@@ -48,3 +48,17 @@ the first two after a dense stream come after 5 and 10 ms. **What failed:** doin
 In two other runs the opening followed the term after 1.3 and 1.7 ms; the 6 ms here ended when the killed process had finished its exit.
 So consensus needs about 2.5 ms, and 12 are the clients': each generator thread takes all of its 250 clients through one exchange before any starts
 the next. **6 ms is not reached.** It needs a move that carries the attestations of the client's open entries, which changes the client protocol.
+
+## The standby links afterwards
+
+On one machine, the replacement of 2,000 standby links delayed more orders than the crash itself. A profile of that half second had 10 cores in the dialers and acceptors,
+beside 16 in the commit path. Single runs of `leader_crash` in memory, with under 0.2% steal:
+
+| Handshakes, after the failover | p99 of 100 ms meanwhile | p99 of the run |
+|---|---|---|
+| From 1.0 to 1.5 s | 12 to 39 ms | 12, 17, 18, 20 ms |
+| From 0.5 to 2.0 s | 5 to 12 ms | 5.9, 6.3 ms |
+| From 0.5 to 2.5 s | 4 to 12 ms | 5.9 ms |
+
+The window is now 0.75 to 2.0 s. It must begin after the client's timeout, because a rebalancing forgets which ingresses have just failed. The price is that a second
+failure within 2 s, instead of 1.5, finds some clients without a standby link.

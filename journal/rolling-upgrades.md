@@ -48,7 +48,7 @@ so it needs nothing of its own. Trading clients are not listed, since the activa
 
 ## The longest wait at peak
 
-The target is that no order waits over 100 ms. **It is met in two of the last six runs.** `workloads/rolling_upgrade.json` upgrades a node every 2 s
+The target is that no order waits over 100 ms. [The last section](#two-causes-that-were-not-lost-datagrams) has the runs that meet it. `workloads/rolling_upgrade.json` upgrades a node every 2 s
 at 300,000 orders/s, on disk, with all processes on one idle machine of 32 cores. Three alternating runs of each version:
 
 | | Longest wait, ms | Longest gap, ms | p99 of the run, ms | Steal, % |
@@ -84,3 +84,23 @@ Three runs of each workload, alternately, on an idle machine whose host was busi
 **Wrong guess:** that a spacing above the 10 s of avoidance would be the easy case; the runbook asked for it for a while. In two of those runs no 100 ms had a p99 above 71 ms,
 so few orders wait that long, and it is not known that a restart caused it. Not tried: a retransmission as soon as the ingress sees a gap, which would take the lost datagram's
 250 to 500 ms out of the tail, and a notice of a planned stop that exempts the replica from avoidance.
+
+### Two causes that were not lost datagrams
+
+**Wrong guess:** that lost datagrams caused the remaining waits. The kernel's counter of dropped datagrams did not move in four runs, and a request for
+retransmission was not built. A trace of each slow client's events showed two other causes.
+
+1. **90 to 102 ms.** A stopping replica closes its 2,000 links one after the other, in about 80 ms. Clients normally leave sooner on a `DepositionHint`, but ignore the hint of a replica
+   that they avoid, and at the end of a rolling restart they avoid all. A stopping follower causes no hint. The replica now sends a `ShutdownNotice`.
+2. **430 to 450 ms.** Clients had a hint to the leader, and followed it after that replica had restarted. It accepted their moves, and caught up for 360 ms. An ingress
+   changes its hints slowly on purpose. It now withdraws those to a deposed leader at once.
+
+For the second, a client could instead have avoided the deposed leader. A slow liar could then make it avoid every other replica, and keep it.
+
+| Longest wait in ms (steal in %), with the trace compiled in | A node every 2 s | Four replicas, one every 11 s |
+|---|---|---|
+| Before | 100 (0.3), 102 (0.3) | 384 (0.3) |
+| With the notice, and [a wider window for standby links](failover-gap.md#the-standby-links-afterwards) | 76 (0.9), 72 (1.1), 63 (0.2) | 449 (1.3), 454 (0.7), 427 (0.3) |
+| With withdrawn hints too | not repeated here | 82 (1.2), 60 (1.1), 203 (14) |
+
+One of the two runs before had the wider window already. The longest gap between any two acknowledgments rose from 12 to 18 ms to 19 to 34, since all clients now move together.

@@ -49,6 +49,9 @@ In one of about 25 runs on real processes, the followers then blamed a paused le
 the simulator: a leader that stops between the sends of one write leaves the other nodes behind, and they got the blame. Followers time out only while
 a memory majority answers them, so a term change during that wait now moves it to the leader.
 
+A change of the simulator's schedule then moved the third memory node's pause between its fence and its sync, in the abort that the first two had caused. No write was
+outstanding, so all five replicas named the leader. Nodes that are not fenced, or have an unanswered sync, now get the blame if the others are no majority.
+
 ## Limits
 
 - A follower cannot tell a silent leader from five silent memory nodes, and names the leader. The leader's own line names the nodes.
