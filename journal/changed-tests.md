@@ -294,3 +294,4 @@ These repairs were not made, because each would add a dependence on real time to
 | `replicas/new_clients_depose_majority_leader` | It does not count a term that a connected replica entered by a timeout. The bug's terms have the cause `censorship`, at the isolated replica. It was not run on the former bug |
 | `SuspensionTest.SkipsOpeningsUntilItIsLifted*` | An opening from before the resumption must now be skipped, where it had to apply. A new opening must apply |
 | `standby/interrupted_standby_commands` | It also kills the repetitions that follow the entry into the generation, and requires the retention rule |
+| Random runs | A client that the operator restarts after a resumption may connect again up to three times if it is refused for a missed suspension, which [clocks cannot rule out](bug-unopened-client-outlasts-halt.md). `MissedSuspensionScenario` and `FastClockOfTheLeader*` allow no such refusal |
