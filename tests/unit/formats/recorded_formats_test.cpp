@@ -26,7 +26,7 @@ namespace fenceline::formats {
 namespace {
 
 // A release raises this to its format, whose file then never changes.
-constexpr FormatLevel kNewestReleasedFormat = 6;
+constexpr FormatLevel kNewestReleasedFormat = 7;
 
 struct EncodedType {
   std::vector<Bytes> samples;
