@@ -33,6 +33,7 @@ the replicas and the commands ran while random processes of each test, the scrip
 | 200 to 1,200 ms, about every 2 s | 241 | 2 |
 | 20 to 400 ms, about 2 a second, on controls | 215 | 1 |
 | 3 to 60 ms, about 15 a second | 242 | 2 |
+| 5 to 300 ms, 2 to 5 a second, after the fixes below | 543 | 0 |
 
 | Test | Cause | Fix |
 |---|---|---|
@@ -43,6 +44,9 @@ the replicas and the commands ran while random processes of each test, the scrip
 | `gateway/slow_proxy_repeats_orders` | An order got no answer for 60 s, which looked like a lost acknowledgment; 6,410 further logins all got theirs. The test's member closed its socket while its thread was about to read it. The next member got the same descriptor number, and the old thread read its answer: 173 of 6,593 times against a stub under pauses | The close waits for the read: 0 of 4,468 |
 | `replicas/fast_path_starves_third_replica`, after its repair | With four memory nodes and 15 pauses a second, the log stayed on the backup path for 30 s, so the set-up failed | None |
 | None seen; found by reading | SIGSTOP reaches one thread, and the others run until that one is scheduled. Tests sent their next packet at once | The harness waits until the process has stopped |
+
+The thinnest margin seen is that of `replicas/slow_leader_copies_tail`, whose limit is 5 s. It waited up to 3.5 s in 60 runs without pauses, and up to 4.5 s
+in 20 with them. The run of 3.5 s had 252 batches in its tail instead of 810, and a slow leader may take 4.6 s for a tail that it can finish.
 
 ## Failures that were left
 
