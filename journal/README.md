@@ -140,6 +140,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [Review of changed tests](changed-tests.md)
 - [The schedule of the tests](ci-schedule.md)
 - [Intermittent test failures](ci-intermittent-failures.md)
+- [An audit of the real-process tests](ci-test-audit.md)
 - [Compile time](compile-time.md)
 
 ## Bugs

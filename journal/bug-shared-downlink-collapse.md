@@ -67,7 +67,7 @@ Only the last was built; the other verdicts are estimates. One run each at 10 Mb
 
 ## A shorter queue on near links
 
-`network/many_readers_fill_downlink` later failed in 4 of 35 runs; its longest waits were 2.1 to 6.0 s. The windows of five replicas held more than the link's queue of 50 ms,
+`network/many_readers_fill_downlink` later failed in 4 of 40 runs; its longest waits were 2.1 to 6.0 s. The windows of five replicas held more than the link's queue of 50 ms,
 so the link dropped packets all the time, and acknowledgments waited for TCP's retransmissions. These runs had a load average of about 130:
 
 | Queueing time | Least window | Longest order wait | Dropped packets |

@@ -25,7 +25,7 @@ An idle client still keeps its raised timeout.
 
 ## A second cause
 
-The test later failed in 1 of 8 runs, and in 4 of 6 with 100 clients, with waits of 5 to 6 s. A trace of each check showed that the slow period had
+The test later failed in 1 of 9 runs, and in 4 of 6 with 100 clients, with waits of 5 to 6 s. A trace of each check showed that the slow period had
 also used three or four of a client's four early moves. Only an expired timeout renewed them, so the client then spent 4 s at the second silent replica.
 They are now also renewed when the last pending request completes. Renewing them at every completion would let false replies move a busy client at each check.
 

@@ -295,3 +295,4 @@ These repairs were not made, because each would add a dependence on real time to
 | `SuspensionTest.SkipsOpeningsUntilItIsLifted*` | An opening from before the resumption must now be skipped, where it had to apply. A new opening must apply |
 | `standby/interrupted_standby_commands` | It also kills the repetitions that follow the entry into the generation, and requires the retention rule |
 | Random runs | A client that the operator restarts after a resumption may connect again up to three times if it is refused for a missed suspension, which [clocks cannot rule out](bug-unopened-client-outlasts-halt.md). `MissedSuspensionScenario` and `FastClockOfTheLeader*` allow no such refusal |
+| `core/short_timeouts_collapse_many_clients`, `replicas/round_trip_protects_slow_leader`, and the set-up of 17 restore and storage tests | See [the audit](ci-test-audit.md). `AnswerWindowTest.SlowLinkQueues*` requires the new, smaller window |

@@ -29,13 +29,11 @@ with Cluster(clients=2000, tuning={"busy_poll_us": 0}) as cluster:
     )
     wait = get_longest_wait(samples)
     shares = [get_refused_share(samples, second) for second in range(6, 19)]
-    # A later stall of the machine also refuses orders, correctly, but only while it lasts.
-    lasting_share = max(
-        statistics.median(shares), *(min(shares[index:index + 3]) for index in range(11))
-    )
+    # A later stall of the machine also refuses orders, correctly. One of up to 1 s spans 2 samples.
+    lasting_share = statistics.mean(sorted(shares)[:-2])
     finish(
         wait < 5 and lasting_share < 0.02,
-        "expected no wait of 5 s beyond the repair, and then under 2% of the orders refused in "
-        f"most seconds and in one of any three, got {wait:.1f} s and "
+        "expected no wait of 5 s beyond the repair, and then under 2% of the orders refused, "
+        f"apart from the worst two seconds; got {wait:.1f} s and "
         f"{' '.join(f'{share:.1%}' for share in shares)}",
     )

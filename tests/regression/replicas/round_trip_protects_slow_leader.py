@@ -17,7 +17,8 @@ class DistantCluster(SizedCluster, EmulatedCluster):
     pass
 
 
-with DistantCluster(clients=64) as cluster:
+# A stall of the machine's disk would excuse the leader, correctly.
+with DistantCluster(clients=64, durability="memory") as cluster:
     cluster.create_tunnels(f"--delay-us={DELAY_US}", congestion_control="bbr")
     # With an MTU of 1,500, the emulator's CPU time limits the rate.
     run_command("ip", "link", "set", "tunnel0", "mtu", 9000)

@@ -13,7 +13,12 @@ Host = tuple[str, int]
 
 class SizedCluster(NetworkCluster):
     def __init__(
-        self, replica_count: int = 5, memory_count: int = 5, liar_count: int = 2, **keywords: Any
+        self,
+        replica_count: int = 5,
+        memory_count: int = 5,
+        liar_count: int = 2,
+        durability: str = "disk",
+        **keywords: Any,
     ) -> None:
         run_command("ip", "link", "set", "lo", "up")
         self.replicas = [("replica", index) for index in range(replica_count)]
@@ -26,6 +31,8 @@ class SizedCluster(NetworkCluster):
             str(memory_count),
             "--max-byzantine-replicas",
             str(liar_count),
+            "--durability",
+            durability,
             "--replica-hosts",
             ",".join(map(get_address, self.replicas)),
             "--memory-hosts",
