@@ -42,3 +42,5 @@ No session opened. The nodes cannot tell this from a power cut in which two disk
 could be rolled back. The simulated operator does not run it in this case, so the simulator reports such seeds.
 
 `NewClusterScenario.PowerCutInTheFirstStart*` tries each number of stored disks. Only three need the command, and service follows it within 5 s.
+
+On later commits, three of seeds 6,001 to 12,000 failed in the same way, with three of five, three of four and four of seven disks. That is about one seed in 2,400.

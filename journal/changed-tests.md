@@ -285,14 +285,28 @@ These repairs were not made, because each would add a dependence on real time to
 | `replicas/read_replays_whole_quiet_period` | A replay; one run had none. It still fails if the read replays the quiet period | `QueryServiceTest.ResumptionNeedsNoReplayAtAnyAge` |
 | `LeaseClusterTest.EnginesSendEachReportOnce*` | A standby that runs before each fault. It could take over at any stall, so the fault could hit the wrong copy | `EngineScenario.StandbyTakesOver*` |
 
+## Review of the last changes for release 0.4.0
+
+A model that wrote none of them read the other authors' changes to tests from 45b90f5f to afe9c08e. It did not check the binary fixture or `format-7.txt`, and ran no test against its original bug.
+
+| Weaker test | What a broken product can now pass | Decision |
+|---|---|---|
+| `core/short_timeouts_collapse_many_clients` | Any refusals in two of 13 seconds. A first version allowed them in six | Kept: a stall of the machine refuses orders correctly, and the bug refused 54% throughout |
+| `replicas/new_clients_depose_majority_leader` | Any number of terms that a connected replica enters by a timeout | Kept. The new `CrashOnlyLinkCutScenario.PassingClients*` allows no term at all, and catches the bug as the mutant `passing_client_counts_as_waiting` |
+| Random runs | Three false refusals for a missed suspension after each resumption, whatever the clocks. Each retry restarts the session's 5 s | Kept: [clocks cannot rule them out](bug-unopened-client-outlasts-halt.md), and two scenarios allow none. Seven of seeds 6,001 to 12,000 failed without it. Still open: allow the retry only in runs with a wrong clock or a liar |
+| `replicas/round_trip_protects_slow_leader` | A liar that is excused only by the latency of real disks | Kept: its trigger is the network's round trip, which is unchanged |
+| `upgrade/release_data_after_retention` | A login and a replay of 30 s, instead of 8 and 10 s | Kept: it tests the content |
+
+| Verdict | Tests |
+|---|---|
+| As strict, with another schedule | `restore/damaged_survivor_hangs_subscriber` and `restore/old_backup_overrides_survivor` now write their history with three memory nodes, so on the backup path. `replicas/timeout_cap_assumes_two_liars` can transfer the leadership after its stalls, where its set-up used to fail. The two `network/many_resumptions_*` run in the `load` stage, and `replicas/opening_budget_deposes_correct_leaders` runs alone |
+| As strict | The other set-ups that wait for a stored slot, a leader or a paused backup; the timeouts of 2 s in `replicas/stopped_twin_resigns_survivor`, `admin/moved_replica_stays_resigned`, `restore/verify_misses_recent_damage` and `storage/bad_sector_at_start`; `AnswerWindowTest.SlowLinkQueues*`, `ConnectionTest`, `WorkDoesNotGrow*`, `test_engine.py`, the edited mutants and the harness |
+| Stricter | `gateway/restore_after_retention_rejects_members`, `standby/interrupted_standby_commands`, `standby/promotion_needs_active_format`, `library/python_unused_iterator_omits_events`, `SuspensionTest.SkipsOpenings*`, and the check of replaced stream keys, which now applies without liars too |
+
+**Races in the new tests with real processes.** Reading found one. `library/abandoned_close_without_older_snapshot` had to fail, but an engine that stalls until its stop
+has not applied the close, and then continues. It is now a timing-dependent expected failure. Under random pauses of 20 to 300 ms, `AdminTest.TransferSucceeds*` passed 30 of 30 runs, and seven new or
+rewritten regression tests gave their expected result in 4 of 4 each. The two new Python tests and the tests of the 0.4.0 fixture were only read.
+
 ## Not yet reviewed
 
-| Test | Change |
-|---|---|
-| `replicas/stopped_twin_resigns_survivor`, `admin/moved_replica_stays_resigned` | The leader and abort timeouts are 2 s, so that no stall replaces the leader that they require. The assertions are unchanged |
-| `replicas/fast_path_starves_third_replica`, `replicas/isolated_replica_keeps_leadership`, `replicas/liar_expires_leases_in_outage`, `replicas/timeout_cap_assumes_two_liars` | Their set-up makes replica 0 the leader directly before the fault, instead of failing if a stall has replaced it |
-| `replicas/new_clients_depose_majority_leader` | It does not count a term that a connected replica entered by a timeout. The bug's terms have the cause `censorship`, at the isolated replica. It was not run on the former bug |
-| `SuspensionTest.SkipsOpeningsUntilItIsLifted*` | An opening from before the resumption must now be skipped, where it had to apply. A new opening must apply |
-| `standby/interrupted_standby_commands` | It also kills the repetitions that follow the entry into the generation, and requires the retention rule |
-| Random runs | A client that the operator restarts after a resumption may connect again up to three times if it is refused for a missed suspension, which [clocks cannot rule out](bug-unopened-client-outlasts-halt.md). `MissedSuspensionScenario` and `FastClockOfTheLeader*` allow no such refusal |
-| `core/short_timeouts_collapse_many_clients`, `replicas/round_trip_protects_slow_leader`, and the set-up of 17 restore and storage tests | See [the audit](ci-test-audit.md). `AnswerWindowTest.SlowLinkQueues*` requires the new, smaller window |
+The changes under [Repairs before release 0.4.0](#repairs-before-release-040), which this reviewer made.
