@@ -293,7 +293,7 @@ A model that wrote none of them read the other authors' changes to tests from 45
 |---|---|---|
 | `core/short_timeouts_collapse_many_clients` | Any refusals in two of 13 seconds. A first version allowed them in six | Kept: a stall of the machine refuses orders correctly, and the bug refused 54% throughout |
 | `replicas/new_clients_depose_majority_leader` | Any number of terms that a connected replica enters by a timeout | Kept. The new `CrashOnlyLinkCutScenario.PassingClients*` allows no term at all, and catches the bug as the mutant `passing_client_counts_as_waiting` |
-| Random runs | Three false refusals for a missed suspension after each resumption, whatever the clocks. Each retry restarts the session's 5 s | Kept: [clocks cannot rule them out](bug-unopened-client-outlasts-halt.md), and two scenarios allow none. Seven of seeds 6,001 to 12,000 failed without it. Still open: allow the retry only in runs with a wrong clock or a liar |
+| Random runs | Three false refusals for a missed suspension after each resumption, whatever the clocks. Each retry restarts the session's 5 s | Kept: [clocks cannot rule them out](bug-unopened-client-outlasts-halt.md), and two scenarios allow none. Eight of seeds 6,001 to 12,000 failed without it. Still open: allow the retry only in runs with a wrong clock or a liar |
 | `replicas/round_trip_protects_slow_leader` | A liar that is excused only by the latency of real disks | Kept: its trigger is the network's round trip, which is unchanged |
 | `upgrade/release_data_after_retention` | A login and a replay of 30 s, instead of 8 and 10 s | Kept: it tests the content |
 
