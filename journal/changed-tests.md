@@ -310,3 +310,7 @@ rewritten regression tests gave their expected result in 4 of 4 each. The two ne
 ## Not yet reviewed
 
 The changes under [Repairs before release 0.4.0](#repairs-before-release-040), which this reviewer made.
+
+The mutant `commit_tracer_ignores_memory_nodes` survived after 664c2108, which also blames the memory nodes that owe a sync. A paused node owes both a write and a sync, so
+either rule names it. The mutant now removes both, which is **weaker**: no test fails if only the rule for writes is removed. No scenario that was tried separates them. With three slow disks
+or longer timeouts the mutant still survived, and two paused nodes cause an abort before a commit counts as slow.
