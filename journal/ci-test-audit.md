@@ -54,7 +54,9 @@ Reading found the same assumptions elsewhere, without a failure:
 | `core/old_slot_reads_wait` | 19 s, in one run | a ceiling of 35 s |
 | `overload/accepted_large_orders_wait` | 7.2 s, in one run | a ceiling of 14 s |
 | `overload/slow_disks_starve_clients` | 10.4 s, in one run | a ceiling of 20 s |
-| `overload/outage_on_small_machines` | 13.1 s, in one run | a ceiling of 30 s |
+| `overload/outage_on_small_machines` | 13.1 and 18.5 s. It now runs alone, since other tests share its two cores | a ceiling of 30 s |
+| Control of `overload/slow_disks_starve_clients` | 2.3 s in one run, without any fault. It now runs alone; neither change was measured | 5 s |
+| `overload/cubic_stalls_under_loss` | 0.5 to 1.9 s, and twice about 3 s, in over 30 runs | 5 s |
 | `GhostWritesTest.*` | The leader sends its 50,000 writes in 0.2 s | 2 s, when it closes the silent link |
 
 `GhostWritesTest` failed once, with some of its threads paused for about half of that time, and is unchanged. `standby/unplanned_promotion_names_loss` did not fail again. Its symptom matches

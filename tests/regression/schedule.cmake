@@ -35,8 +35,13 @@ set(tests_with_16_processors
     core/mixed_timeouts_collapse_throughput
     core/short_timeouts_collapse_many_clients
     overload/reads_fall_behind_the_cache)
-set(serial_tests overload/reads_fall_behind_the_cache
-                 replicas/opening_budget_deposes_correct_leaders)
+
+# These run alone. A control is listed by its own name.
+set(serial_tests
+    overload/outage_on_small_machines
+    overload/reads_fall_behind_the_cache
+    overload/slow_disks_starve_clients.control
+    replicas/opening_budget_deposes_correct_leaders)
 
 # These get the label `load`. Their verdict depends on the speed of the cores, so scripts/test runs
 # them while nothing compiles.
