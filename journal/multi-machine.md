@@ -379,3 +379,8 @@ the scripts, with 9 faults at 100,000 orders/s, had no violation; a replica's ma
 
 About 900 leases expired in each cluster, all excused by the partitions from the clients. The upgrade was not repeated, and clients on the leader
 were still not compared with the even spread.
+
+## The fourth check
+
+**Question.** With members behind several gateways, does the rate grow with the gateways until a machine's link is full, and does P5 hold
+there under faults? One machine cannot answer it: gateways and members share its cores, and it has no link to fill and no power cut.
