@@ -2,7 +2,7 @@
 
 **Problem.** Loopback has no delay, loss or power cut, and the existing checkers share code and authors with
 the product. `tests/black_box` was written from the requirements, the docs and the public headers alone.
-[docs/multi-machine.md](../docs/multi-machine.md) has the method. Only [the second check](#the-second-check) and [the third](#the-third-check) follow [the ingress design](ingress.md).
+[docs/multi-machine.md](../docs/multi-machine.md) has the method. Only [the second check](#the-second-check) and the later ones follow [the ingress design](ingress.md).
 
 ## The checker's design
 
@@ -366,7 +366,14 @@ The new term at 2 s in one recovery was a deposition for `censorship`, of a corr
 
 ### Every run
 
-The four clusters in [the docs](../docs/multi-machine.md#results-under-faults) ran once, side by side, at `5b1f123`. An earlier rehearsal of
+| Cluster | Orders/s | Acknowledged, in millions | Longest order | The same if only 3 + 3 nodes return |
+|---|---|---|---|---|
+| f = 2 | 300,000 | 135.8 | 3.6 s | 3.3 s |
+| f = 0 | 300,000 | 137.3 | 3.2 s | 3.2 s |
+| Small | 300,000 | 130.6 | 6.0 s | 5.3 s |
+| Lossy | 30,000 | 13.9 | 7.2 s | 4.4 s |
+
+These four clusters ran once, side by side, at `5b1f123`, with 30 faults. An earlier rehearsal of
 the scripts, with 9 faults at 100,000 orders/s, had no violation; a replica's machine was lost in it, for an unknown reason.
 
 | | Failure | State |
@@ -384,3 +391,46 @@ were still not compared with the even spread.
 
 **Question.** With members behind several gateways, does the rate grow with the gateways until a machine's link is full, and does P5 hold
 there under faults? One machine cannot answer it: gateways and members share its cores, and it has no link to fill and no power cut.
+
+A second question, on a smaller cluster: do the failures 9 and 10 of the lossy network remain?
+
+**Answer.** The rate grows with the gateways. P5 does not hold behind them near the links' limit, and failures 9 and 10 have successors. No run lost an order.
+[The docs](../docs/multi-machine.md) have the figures, all from `afe9c08e`. No failed run was repeated, and nothing was fixed.
+
+### Gateways
+
+**Wrong guess:** that one gateway carries a few hundred thousand orders a second here. Three probes of 8 s set the rates of the runs in the docs:
+
+| Gateways | Offered | Committed | Longest wait | The busiest gateway's packets a second |
+|---|---|---|---|---|
+| 1 | 600,000 | 63,000 | over 18 s | 139,000, with drops |
+| 4 | 600,000 | 456,000 | over 16 s | 162,000, with drops |
+| 1 | 60,000 | 42,000 | 10.7 s | 156,000, with drops |
+
+Packets are the limit, not bytes: a gateway received at most 72 MB/s. Late in the first probe, after the arrivals had ended, the same gateway committed over
+800,000 orders/s of backlog for 3 s. The rates under overload thus depend on how many orders share a packet, and are no measure of capacity. The gateways'
+machines were 71 to 89% busy, tunnel and steal included, so these runs do not show what a gateway carries on a real link.
+
+### Failures
+
+| | Run | Failure | Evidence |
+|---|---|---|---|
+| 12 | Main | Orders waited 7.2 to 7.5 s with 3 + 3 nodes, against 3.3 s in the third check. | Commits resumed about a second after the launch, in the old term. For the next 12 s the cluster committed 104,000 to 348,000 orders/s, mostly below the load, while the leader's machine had 56% steal and a follower's 45%. One run cannot separate that from a regression. |
+| 13 | Main | Three dead clients' sessions closed 18.1 to 18.7 s after their stop, in that recovery. | Not traced. Lease time does not count while a bundle has been undecided for 1.5 s, which would explain it. |
+| 14 | Main | A member's session closed 16.2 s after its gateway's SIGTERM; about 12 s is normal. | Not traced. Two replicas restarted in that time, orders waited 2.5 s, and two leaders lied. |
+| 15 | 10,000 members | Orders waited up to 26 s. | The gateway with 33 to 41% steal dropped packets from the start, and more once it had a third of the killed gateway's members. So did one load machine with 60% steal, which had the longest wait. That member's connection failed about 17 s into the wait, and its next two logins completed 6 and 10 s later. The run had no slack, so it does not show whether P5 holds with spare capacity. |
+| 16 | Lossy | Orders waited 9.5 s, and sessions and reads 6.2 s, under 2% loss with 5 to 10 ms of delay. | As failure 9. Not analysed. |
+| 17 | Lossy | Orders waited 6.0 s, for the whole pause of the leader, its successor and two memory nodes. Reads continued. | Not analysed. The same fault cost 1.7 s in the main run. |
+| 18 | Lossy | Orders waited 6.9 s and sessions 5.9 s after a power cut. | Not analysed. Four restarted replicas, the trigger of failure 10, cost 1.8 s. |
+| 19 | Lossy | The judge reported that the feed ended before an acknowledged order, 420 slots before the end of the log. | The recorder closed that connection and did not log in again. It stops the feed at the slot of its latest acknowledgment, which need not be the highest. That cause is inferred from the code. |
+
+The judge prints 20 violations of each promise, and the lossy run reached that limit. Judging it again with a limit of 20 s showed that no acknowledgment within an
+outage was hidden behind them.
+
+### What the faults did not reach
+
+- The filled disk refused no write: its node did not report `disk_full` after 8 s, probably because it recycled its segments.
+- With all five disks at 100 IOPS, orders waited only 1.0 s. The run still counts that time as an outage.
+- Of the lies, `silent`, `depose`, `impersonate`, `slow_ingress`, `rewrite_history`, `malform` and `later_format` were not used. The successor's lie shows in full only
+  if the leader is deposed.
+- 1,816 and 917 leases of live clients expired, all excused by the partitions from the clients.
