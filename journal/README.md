@@ -135,6 +135,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [One definition of P5](judging-availability.md)
 - [The benchmark and the real-process fault tests](benchmark-harness.md)
 - [The check on separate machines](multi-machine.md)
+- [The independent check of release 0.4.0](final-check-0.4.0.md)
 - [The main job for 70 minutes](seventy-minutes.md)
 - [Review of the source](review.md)
 - [The second search for lost orders and wrong answers](second-review.md)
