@@ -55,7 +55,11 @@ class LoadClient {
   void record_commit(int64_t order_number, int64_t slot) {
     record_event(EventKind::kCommitted, order_number, slot);
     has_session_slot_ = true;
-    recording_.acknowledged_slot = last_slot_ = slot;
+    last_slot_ = slot;
+    int64_t highest_slot = recording_.acknowledged_slot;
+    while (highest_slot < slot &&
+           !recording_.acknowledged_slot.compare_exchange_weak(highest_slot, slot)) {
+    }
   }
 
   // Returns false, and records nothing, if the close of this session could not be recognized.

@@ -55,7 +55,7 @@ struct Recording {
   RecordWriter& writer;
   std::atomic<bool> is_load_running = true;
   std::atomic<bool> has_clients = true;
-  // A recently acknowledged slot. Threads overwrite it, so it can decrease slightly.
+  // The highest slot that a client of this recorder has been acknowledged.
   std::atomic<int64_t> acknowledged_slot = 0;
   std::atomic<int64_t> last_read_id = 0;
   // The subscriber sets `generation` and counts down once it has first caught up.
