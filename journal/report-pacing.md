@@ -64,4 +64,4 @@ Its resolution of a second does not separate that from the clients' connecting. 
 [a backlogged thread did not claim one](busy-polling.md#polling-in-proportion-to-the-load). That could explain only the rise after `308cd93`.
 
 **The commit before `308cd93` that raised p99.9 was not found.** The clock statements and their checks are the same at `b1a8ac1`, and a profile showed no other
-periodic work under load. The next step is the first window of `b1a8ac1`, and then a bisection on that one figure.
+periodic work under load. The next step is the first window of `b1a8ac1`, and then a bisection on that one figure. The window's cause [was found later](datagrams.md#when-the-socket-opens), and is gone.

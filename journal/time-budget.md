@@ -70,3 +70,20 @@ The limit for this design on this machine is a p99 of 6 to 8 ms, [the interval a
 - **Now the last orders are those of a transient.** A thread at 80% needs four times a stall's length to recover, so the start of the load, each checkpoint and any steal set p99. The last ingress is the one with the most clients.
 - **What stands in the way** is 22 cores of work on 29 polling threads, of which the clients and the checker are 10, and one thread that applies the log in each replica and subscriber.
   The subscriber's is the fullest, and nothing slows the clients for it: it was 1.2 s behind at p99 in the quiet run.
+
+## The release
+
+The commit path is as above, except for [the first 100 ms](datagrams.md#when-the-socket-opens), so the tables were not repeated. [docs/performance.md](../docs/performance.md) has the release's runs.
+
+| Run | p50 / p99 | Limit | Ratio |
+|---|---|---|---|
+| The main job, median of seven | 0.79 / 1.63 ms | 0.47 / 0.90 | 1.7 and 1.8 |
+| Its last 50 s, on recycled segments: the median 100 ms | p99 1.1 to 1.3 ms | 0.90 | 1.3 |
+| `peak` in memory | 0.22 / 0.40 ms | p99 0.17, the skeleton's, on a machine where 0.3.0 had 0.29 instead of 0.44 | about 1.5, scaled by that |
+
+- **The first 30 s cost a quarter.** New segments need their prewrites, and the median 100 ms has a p99 of 1.4 to 2.0 ms until recycling starts.
+- **Two of seven runs stalled** for 197 and 334 ms, with under 0.2% steal. Both followed runs of 0.3.0 on the same disk, whose deletion keeps the device busy with discards for seconds. That is only a guess:
+  four runs that sampled the device every 20 ms had no stall to explain. After each stall 1,000 to 2,500 clients left the leader, which adds a message delay until they return.
+- **A quiet market trades cores for latency.** `7e08c912` took 2.3 cores, at 0.36 to 0.49 ms more p99 than 0.3.0. The release takes 4.7, at 0.28 more. Each memory node now polls half of the time, and on disk
+  nearly always, probably since a round's duration counts as traffic. So either target can be met, and no build has met both.
+- **Offered 5,000,000/s, 16 clients get 2,950,000.** In one profile no server thread was near saturation, while a checker's thread was. The cause is not established.
