@@ -307,6 +307,8 @@ A model that wrote none of them read the other authors' changes to tests from 45
 has not applied the close, and then continues. It is now a timing-dependent expected failure. Under random pauses of 20 to 300 ms, `AdminTest.TransferSucceeds*` passed 30 of 30 runs, and seven new or
 rewritten regression tests gave their expected result in 4 of 4 each. The two new Python tests and the tests of the 0.4.0 fixture were only read.
 
+Two later changes were read too, and are as strict: the recorder's feed now runs to the highest acknowledged slot instead of the last one (5615057b), and two more load tests run alone (4cb2b58f).
+
 ## Not yet reviewed
 
 The changes under [Repairs before release 0.4.0](#repairs-before-release-040), which this reviewer made.
