@@ -104,3 +104,16 @@ They offered 20,000 to 100,000 orders/s. The cores were saturated, so their wait
 Two recorders of earlier checks add cut and lossy links, reboots, old and empty disks, client faults, the gateway and the Python client. Six of their eight runs held.
 One reported the void slots that its liars caused, which are allowed. One reported waits of 10 s while only three memory nodes had returned from a power cut, which
 [needs the operator](../docs/concepts/faults.md).
+
+## Seeds 1 to 50,000
+
+They ran on `afe9c08e`, whose `src/` is the release's. 49,953 passed. The other 47 miss only P5. They were classified from their logs, the first group by a script, and none was fixed.
+
+| Known issue | Count | Seeds |
+|---|---|---|
+| U11: [a power cut in the first start](bug-first-start-waits-for-all-nodes.md#a-power-cut-in-the-first-start) | 34 | 5942, 5944, 6844, 8550, 10512, 11560, 13156, 14857, 17540, 17714, 18934, 19196, 20967, 21676, 23537, 25540, 25991, 28764, 29929, 31469, 32138, 32217, 32987, 34668, 35269, 36160, 36762, 40350, 45695, 46644, 47661, 48899, 49526, 49805 |
+| U12: a client is refused just after its resumption, also in three immediate retries | 10 | 3280, 6740, 9720, 21577, 21737, 23023, 24262, 33596, 39295, 44170 |
+| S1: 5.3 and 5.4 s with over 40 clients, at 1% and 0.1% loss | 2 | 30451, 6217 |
+| S8: f = 0 and seven replicas, most of them cut off | 1 | 48265 |
+
+U12 is the price of refusing a client that has missed a whole halt, which was a wrong answer before.

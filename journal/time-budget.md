@@ -86,4 +86,5 @@ The commit path is as above, except for [the first 100 ms](datagrams.md#when-the
   four runs that sampled the device every 20 ms had no stall to explain. After each stall 1,000 to 2,500 clients left the leader, which adds a message delay until they return.
 - **A quiet market trades cores for latency.** `7e08c912` took 2.3 cores, at 0.36 to 0.49 ms more p99 than 0.3.0. The release takes 4.7, at 0.28 more. Each memory node now polls half of the time, and on disk
   nearly always, probably since a round's duration counts as traffic. So either target can be met, and no build has met both.
-- **Offered 5,000,000/s, 16 clients get 2,950,000.** In one profile no server thread was near saturation, while a checker's thread was. The cause is not established.
+- **Offered 5,000,000/s, 16 clients get 2,950,000.** Release 0.3.0 got 2,090,000 in alternating runs on such a machine, so it is no regression. In one profile the replicas' core threads were under half busy. The bound is not established.
+- **At 1,200,000/s on own links**, a profile had the eight generator threads at 78 to 90%, the leader's core thread at 74% and the memory nodes at 50 to 65%.
