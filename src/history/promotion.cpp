@@ -4,53 +4,17 @@
 
 #include "base/error.h"
 #include "config/standby.h"
+#include "history/batch_copier.h"
 #include "history/mirrored_history.h"
 #include "history/standby_history.h"
+#include "history/unplanned_history.h"
 
 namespace fenceline::history {
 namespace {
 
-// Each CopyBatches waits for a round trip and a sync.
-constexpr size_t kCopyRunBytes = 2 * kMiB;
 // The copy follows the running old site until a round is this small, or for this many rounds.
 constexpr size_t kMaxLastRoundBytes = 4 * kMiB;
 constexpr int kMaxRoundCount = 10;
-
-// Sends consecutive batches to nodes that are sealed for one generation.
-class BatchCopier {
- public:
-  BatchCopier(SiteNodes& nodes, uint64_t generation, uint64_t first_batch)
-      : nodes_(nodes), generation_(generation), first_batch_(first_batch) {}
-
-  Result<> add_batch(ByteView batch) {
-    memory::append_register(run_, batch);
-    ++buffered_count_;
-    byte_count_ += batch.size();
-    return run_.size() >= kCopyRunBytes ? flush_batches() : Result<>();
-  }
-
-  Result<> flush_batches() {
-    const uint64_t first_batch = first_batch_;
-    first_batch_ += std::exchange(buffered_count_, 0);
-    const Bytes run = std::exchange(run_, {});
-    nodes_.run_step([&](NodeSource& node) {
-      return run.empty() || !is_sealed(node)
-                 ? Result<>()
-                 : send_command(node, {memory::CopyBatches{generation_, first_batch, run}});
-    });
-    return nodes_.require_majority();
-  }
-
-  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
-
- private:
-  SiteNodes& nodes_;
-  uint64_t generation_;
-  uint64_t first_batch_;
-  uint64_t buffered_count_ = 0;
-  size_t byte_count_ = 0;
-  Bytes run_;
-};
 
 // Sends EnterGeneration again, if it has reached too few nodes for any to vote. `entered` is the
 // index of one of them. Only nodes that hold the interrupted command's copy take part.
@@ -115,7 +79,7 @@ Result<std::optional<config::Generation>> complete_earlier_promotion(
 }
 
 // As a BatchSource, it serves the batches of the standby's mirrors, then those of the old site's
-// memory nodes, and then `tail_`.
+// memory nodes, and then the tail of `unplanned_`.
 class Promotion final : private BatchSource {
  public:
   Promotion(const PromotionOptions& options, const config::ClusterConfig& site, SiteNodes& nodes)
@@ -289,10 +253,6 @@ class Promotion final : private BatchSource {
 
   Result<> copy_last_batches() {
     const Result<> mirrored = copy_mirrored_batches();
-    const auto copy_old_batches = [&](uint64_t end_batch) {
-      return snapshot_->visit_batches(builder_.get_batch_count(), end_batch,
-                                      std::bind_front(&Promotion::copy_batch, this));
-    };
     if (has_recovery_base()) {
       const uint64_t end_batch = snapshot_->get_preserved_batch_count();
       if (builder_.get_batch_count() > end_batch) {
@@ -301,58 +261,10 @@ class Promotion final : private BatchSource {
                           "were rolled back; stop that site, and use --old-site-is-stopped",
                           builder_.get_batch_count(), end_batch);
       }
-      return copy_old_batches(end_batch);
+      return snapshot_->visit_batches(builder_.get_batch_count(), end_batch, std::bind_front(&Promotion::copy_batch, this));
     }
     FENCELINE_RETURN_IF_ERROR(mirrored);
-    // The other sources may hold what this fails to read.
-    std::ignore = snapshot_ ? copy_old_batches(snapshot_->get_decided_batch_count()) : Result<>();
-    FENCELINE_RETURN_IF_ERROR(nodes_.require_majority());
-    std::ranges::for_each(mirrors_.list_failures(), options_.report_warning);
-    first_tail_batch_ = builder_.get_batch_count();
-    FENCELINE_RETURN_IF_ERROR(copy_mirrored_tail());
-    return snapshot_ ? copy_remaining_old_batches() : Result<>();
-  }
-
-  // Only the operator gives up batches that the old memory nodes have proven decided.
-  Result<> copy_remaining_old_batches() {
-    const size_t max_byte_count = copier_->get_byte_count() + kMaxMirroredTailBytes;
-    const Result<> copied = snapshot_->visit_batches(
-        builder_.get_batch_count(), snapshot_->get_decided_batch_count(),
-        [&](ByteView batch) -> Result<> {
-          if (copier_->get_byte_count() > max_byte_count) {
-            return make_error(ErrorCode::kUnavailable, "over {} MiB follow a gap",
-                              kMaxMirroredTailBytes / kMiB);
-          }
-          return copy_batch(tail_.emplace_back(copy_bytes(batch)));
-        });
-    FENCELINE_RETURN_IF_ERROR(nodes_.require_majority());
-    if (!copied && !options_.can_skip_unreadable_data) {
-      return make_error(
-          ErrorCode::kUnavailable,
-          "the old site's memory nodes hold decided history after slot {} that cannot be copied "
-          "({}). Start the servers that hold that batch; or else save their history with "
-          "`fenceline export`, and give it up with --skip-unreadable-data",
-          builder_.get_machine().get_last_slot(), copied.error().message);
-    }
-    if (!copied) {
-      options_.report_warning("the old site's memory nodes: " + copied.error().message);
-    }
-    return {};
-  }
-
-  // Another mirror or an archive can hold more than the standby's mirrors and the old memory nodes.
-  Result<> copy_mirrored_tail() {
-    if (!options_.read_mirrored_tail) {
-      return {};
-    }
-    Result<std::vector<Bytes>> tail = options_.read_mirrored_tail(
-        get_parent(), {first_tail_batch_, builder_.get_history_digest()});
-    FENCELINE_RETURN_IF_ERROR(tail);
-    tail_ = std::move(*tail);
-    for (const Bytes& batch : tail_) {
-      FENCELINE_RETURN_IF_ERROR(copy_batch(batch));
-    }
-    return {};
+    return unplanned_.copy_batches();
   }
 
   // A mirror lacks only what the parent has lost, and what the old site's retention had removed.
@@ -452,10 +364,11 @@ class Promotion final : private BatchSource {
 
   Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
                          const BatchVisitor& visit) override {
-    const uint64_t stored_end = std::max(first_batch, std::min(end_batch, first_tail_batch_));
+    const uint64_t first_tail_batch = unplanned_.get_first_tail_batch();
+    const uint64_t stored_end = std::max(first_batch, std::min(end_batch, first_tail_batch));
     FENCELINE_RETURN_IF_ERROR(visit_stored_batches(first_batch, stored_end, visit));
     for (uint64_t batch = stored_end; batch < end_batch; ++batch) {
-      FENCELINE_RETURN_IF_ERROR(visit(tail_.at(batch - first_tail_batch_)));
+      FENCELINE_RETURN_IF_ERROR(visit(unplanned_.get_tail().at(batch - first_tail_batch)));
     }
     return {};
   }
@@ -476,14 +389,12 @@ class Promotion final : private BatchSource {
   // Of the old site.
   Result<ClusterSnapshot> snapshot_;
   StandbyHistory mirrors_;
-  // What `read_mirrored_tail` has returned, and the old memory nodes' batches after that.
-  std::vector<Bytes> tail_;
-  uint64_t first_tail_batch_ = UINT64_MAX;
   uint64_t number_ = 0;
   // The checkpoint that the nodes get. `builder_` and `copier_` have all later batches so far.
   LoadedCheckpoint base_;
   CheckpointBuilder builder_;
   std::optional<BatchCopier> copier_;
+  UnplannedHistory unplanned_{{options_, snapshot_, mirrors_, nodes_, builder_, std::bind_front(&Promotion::copy_batch, this)}};
 };
 
 }  // namespace

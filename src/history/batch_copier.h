@@ -1,0 +1,31 @@
+// Sends consecutive batches to the memory nodes of a site that are sealed for one generation.
+//
+// Thread: one. The functions block.
+#pragma once
+
+#include "history/site_nodes.h"
+
+namespace fenceline::history {
+
+class BatchCopier {
+ public:
+  // `nodes` must outlive this object.
+  BatchCopier(SiteNodes& nodes, uint64_t generation, uint64_t first_batch)
+      : nodes_(nodes), generation_(generation), first_batch_(first_batch) {}
+
+  // Both fail unless a majority of the nodes remains.
+  [[nodiscard]] Result<> add_batch(ByteView batch);
+  [[nodiscard]] Result<> flush_batches();
+
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  SiteNodes& nodes_;
+  uint64_t generation_;
+  uint64_t first_batch_;
+  uint64_t buffered_count_ = 0;
+  size_t byte_count_ = 0;
+  Bytes run_;
+};
+
+}  // namespace fenceline::history
