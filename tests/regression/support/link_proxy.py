@@ -4,6 +4,7 @@ import shutil
 import socket
 import threading
 import time
+import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -66,17 +67,31 @@ class LinkProxy:
             self.shut_down_sockets(self.sockets)
 
 
+def create_redirected_directory(
+    cluster: Cluster, name: str, target_ports: Iterable[int], first_listen_port: int
+) -> Path:
+    """Returns a copy of the cluster directory with consecutive ports in place of `target_ports`."""
+    directory = cluster.root / name
+    shutil.copytree(cluster.dir, directory, ignore=shutil.ignore_patterns("data"))
+    text = (directory / "cluster.toml").read_text()
+    for listen_port, target_port in enumerate(target_ports, first_listen_port):
+        text = re.sub(rf"^((client_)?port) = {target_port}$", rf"\1 = {listen_port}", text,
+                      flags=re.M)
+    (directory / "cluster.toml").write_text(text)
+    return directory
+
+
 def create_proxied_directory(
     cluster: Cluster, name: str, target_ports: Iterable[int], first_listen_port: int
 ) -> tuple[Path, list[LinkProxy]]:
     """Returns a copy of the cluster directory whose `target_ports` lead through proxies, and the
     proxies.
     """
-    directory = cluster.root / name
-    shutil.copytree(cluster.dir, directory, ignore=shutil.ignore_patterns("data"))
-    text, proxies = (directory / "cluster.toml").read_text(), []
-    for listen_port, target_port in enumerate(target_ports, first_listen_port):
-        proxies.append(LinkProxy(listen_port, target_port))
-        text = re.sub(rf"^port = {target_port}$", f"port = {listen_port}", text, flags=re.M)
-    (directory / "cluster.toml").write_text(text)
-    return directory, proxies
+    ports = list(target_ports)
+    proxies = [LinkProxy(*pair) for pair in enumerate(ports, first_listen_port)]
+    return create_redirected_directory(cluster, name, ports, first_listen_port), proxies
+
+
+def list_client_ports(cluster: Cluster) -> list[int]:
+    replicas = tomllib.loads((cluster.dir / "cluster.toml").read_text())["replicas"]
+    return [replica["client_port"] for replica in replicas]
