@@ -1,6 +1,6 @@
 // A blocking connection to one memory node, which either runs or is recovered from its disk inside
 // this process. Both kinds speak memory/protocol/protocol.h, so each tool works on both.
-// Frames are in wire::get_oldest_format.
+// Frames are in the highest format that both sides speak.
 //
 // Thread: one at a time.
 #pragma once
@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "config/cluster_config.h"
+#include "wire/message.h"
 
 namespace fenceline::history {
 
@@ -16,7 +17,17 @@ class NodeLink {
  public:
   virtual ~NodeLink() = default;
 
-  // Reconnects if necessary.
+  // Sends `message` in the link's format. A format that lacks one of its fields omits that field.
+  template <typename Message>
+  [[nodiscard]] Result<> send_message(const Message& message) {
+    return open_connection().and_then(
+        [&] { return send_frame(wire::encode_message(message, get_format())); });
+  }
+
+  // Connects or reconnects if necessary, as send_frame does.
+  [[nodiscard]] virtual Result<> open_connection() { return {}; }
+  // Of the last connection.
+  [[nodiscard]] virtual FormatLevel get_format() const { return wire::kCurrentFormat; }
   [[nodiscard]] virtual Result<> send_frame(ByteView frame) = 0;
   // Fails if the connection was lost since the last send_frame, or if the node stays silent.
   [[nodiscard]] virtual Result<Bytes> receive_frame() = 0;

@@ -69,6 +69,7 @@ class OfflineLink final : public NodeLink, wire::Host {
   }
   size_t get_backlog_bytes(wire::LinkId /*link*/) const override { return 0; }
   void set_reading(wire::LinkId /*link*/, bool /*is_enabled*/) override {}
+  FormatLevel get_link_format(wire::LinkId /*link*/) const override { return get_format(); }
 
   std::unique_ptr<storage::OverlayDisk> disk_;
   std::unique_ptr<storage::Store> store_;

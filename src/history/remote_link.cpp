@@ -15,15 +15,19 @@ class RemoteLink final : public NodeLink, wire::Endpoint {
              const config::ClusterConfig& config, Principal server, const crypto::PrivateKey& key)
       : loop_(std::move(loop)),
         dialer_(std::move(dialer)),
-        host_(*loop_, *dialer_, key,
-              {.cluster_id = config.id, .link_formats = {.newest = wire::get_oldest_format()}}) {
+        host_(*loop_, *dialer_, key, {.cluster_id = config.id}) {
     const config::NodeConfig& node = config.get_node(server);
     host_.connect(server, node.get_address(), node.key);
     host_.start(*this);
   }
 
+  Result<> open_connection() override {
+    return wait_until([this] { return link_.has_value(); });
+  }
+  FormatLevel get_format() const override { return format_; }
+
   Result<> send_frame(ByteView frame) override {
-    FENCELINE_RETURN_IF_ERROR(wait_until([this] { return link_.has_value(); }));
+    FENCELINE_RETURN_IF_ERROR(open_connection());
     wire::Writer(host_.allocate_frame(*link_, frame.size())).write_raw(frame);
     host_.request_poll();
     return {};
@@ -42,6 +46,7 @@ class RemoteLink final : public NodeLink, wire::Endpoint {
  private:
   void on_link_up(wire::LinkId link, Principal /*peer*/, bool /*is_outgoing*/) override {
     link_ = link;
+    format_ = host_.get_link_format(link);
   }
   void on_link_down(wire::LinkId /*link*/) override { link_.reset(); }
   void on_connect_failed(Principal /*peer*/, const Error& error) override {
@@ -67,6 +72,7 @@ class RemoteLink final : public NodeLink, wire::Endpoint {
   std::unique_ptr<net::Dialer> dialer_;
   net::TlsHost host_;
   std::optional<wire::LinkId> link_;
+  FormatLevel format_ = wire::get_oldest_format();
   // The frames of one round of the loop, which runs only while this is empty.
   std::deque<Bytes> frames_;
   // Permanent, so that a node that is down costs one timeout.

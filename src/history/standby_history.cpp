@@ -6,12 +6,13 @@ namespace fenceline::history {
 namespace {
 
 Result<memory::HistorySummary> read_summary(NodeLink& link) {
-  FENCELINE_RETURN_IF_ERROR(link.send_frame(wire::encode_message(memory::HistorySummaryRequest{})));
+  FENCELINE_RETURN_IF_ERROR(link.send_message(memory::HistorySummaryRequest{}));
   // The rest of an abandoned read can precede the reply.
   while (true) {
     const Result<Bytes> frame = link.receive_frame();
     FENCELINE_RETURN_IF_ERROR(frame);
-    if (auto reply = wire::decode_message<std::variant<memory::HistorySummary>>(*frame)) {
+    if (auto reply =
+            wire::decode_message<std::variant<memory::HistorySummary>>(*frame, link.get_format())) {
       return std::get<memory::HistorySummary>(std::move(*reply));
     }
   }

@@ -2,6 +2,6 @@
 
 namespace fenceline::wire {
 
-const FormatLevel kCurrentFormat = 7;
+const FormatLevel kCurrentFormat = 8;
 
 }  // namespace fenceline::wire

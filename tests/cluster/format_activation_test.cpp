@@ -14,7 +14,7 @@ using FormatActivationTest = CommandTest;
 TEST_F(FormatActivationTest, EveryReaderStopsAtALaterFormatAndNamesThePosition) {
   start_cluster();
   submit_lines(0, "first\nsecond\n");
-  EXPECT_EQ(read_status()["format"], wire::kCurrentFormat);
+  EXPECT_EQ(read_status()["format"], wire::kBaseFormat);
 
   const config::ClusterConfig& config = get_cluster().get_config();
   const crypto::PrivateKey& key = get_cluster().get_observer().get_key();

@@ -26,7 +26,7 @@ def main() -> None:
             )
         text = text.replace(edit["original"], edit["replacement"])
     if "next_release::" in text:
-        text = '#include "format_8.h"\n' + text
+        text = '#include "format_9.h"\n' + text
     arguments.output_path.parent.mkdir(parents=True, exist_ok=True)
     arguments.output_path.write_text(text)
 

@@ -134,7 +134,7 @@ TEST_P(MixedReleases, NodesGoBackUntilTheFormatIsActiveAndThenUseIt) {
   SubscriberProcess& subscriber = simulation.get_subscriber(0);
   ASSERT_TRUE(subscriber.get_error());
   EXPECT_THAT(subscriber.get_error()->message,
-              HasSubstr(fmt::format("format 8 after slot {},", subscriber.get_next_slot() - 1)));
+              HasSubstr(fmt::format("format 9 after slot {},", subscriber.get_next_slot() - 1)));
   restart_processes({&subscriber}, get_next_cores());
 
   MemoryProcess& node = simulation.get_memory_node(0);

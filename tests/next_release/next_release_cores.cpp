@@ -1,6 +1,6 @@
 #include "next_release_cores.h"
 
-#include "format_8.h"
+#include "format_9.h"
 
 namespace fenceline::next_release {
 

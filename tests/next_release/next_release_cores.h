@@ -7,7 +7,7 @@ namespace fenceline::next_release {
 
 struct NextRelease {
   const simulation::Release& cores;
-  // The counters of format_8.h, summed over the simulated processes.
+  // The counters of format_9.h, summed over the simulated processes.
   void (*collect_metrics)(Metrics& metrics);
 };
 

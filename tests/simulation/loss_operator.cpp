@@ -65,14 +65,14 @@ uint64_t accept_loss_with_fault(Simulation& simulation, LossOperator& loss_opera
 }  // namespace
 
 std::unique_ptr<history::NodeLink> LossOperator::open_link(MemoryNodeId id) {
-  return std::make_unique<SimulatedLink>(
-      simulation_, simulation_.add_scripted_peer(kOperatorPrincipal), to_principal(id),
-      [this](ByteView frame) {
-        frame_hook_();
-        if (faulty::decode_frame<memory::OperatorRequest>(frame)) {
-          count_effect();
-        }
-      });
+  return std::make_unique<SimulatedLink>(simulation_,
+                                         simulation_.add_scripted_peer(kOperatorPrincipal),
+                                         to_principal(id), [this](ByteView frame) {
+                                           frame_hook_();
+                                           if (frame.front() == memory::OperatorRequest::kType) {
+                                             count_effect();
+                                           }
+                                         });
 }
 
 void LossOperator::count_effect() {

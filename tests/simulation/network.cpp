@@ -210,7 +210,7 @@ std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
       .owner = listener, .remote_process = &dialer, .remote_socket = outgoing, .peer = *identity});
   outgoing->remote_socket = incoming;
   outgoing->format = incoming->format =
-      std::min(dialer.get_release().newest_format, listener->get_release().newest_format);
+      std::min(dialer.get_newest_link_format(), listener->get_newest_link_format());
   dialer.add_socket(outgoing);
   listener->add_socket(incoming);
   return std::nullopt;

@@ -174,6 +174,8 @@ const Release& Process::get_release() const {
   return release_ != nullptr ? *release_ : get_linked_release();
 }
 
+FormatLevel Process::get_newest_link_format() const { return get_release().newest_format; }
+
 FormatLevel Process::get_link_format(wire::LinkId link) const {
   const Socket* socket = release_ != nullptr ? find_socket(link) : nullptr;
   return socket != nullptr ? socket->format : wire::kCurrentFormat;

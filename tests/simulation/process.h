@@ -59,6 +59,7 @@ class Process : public wire::Host {
   // For the next start of a replica, a memory node or a subscriber.
   void set_release(const Release& release) { release_ = &release; }
   [[nodiscard]] const Release& get_release() const;
+  [[nodiscard]] virtual FormatLevel get_newest_link_format() const;
 
   // True also while paused.
   [[nodiscard]] bool is_running() const { return endpoint_ != nullptr; }

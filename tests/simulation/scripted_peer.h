@@ -14,6 +14,10 @@ class ScriptedPeer final : public Process, private wire::Endpoint {
         config_(environment.config),
         sessions_(environment.history.get_sessions()) {}
 
+  // send_to and get_received require the default, which is that of wire::encode_message.
+  void set_link_format(FormatLevel format) { link_format_ = format; }
+  [[nodiscard]] FormatLevel get_newest_link_format() const override { return link_format_; }
+
   // Dials `node` if need be, and sends once the link is up. A stopped peer sends nothing.
   void send_frame(Principal node, Bytes frame);
 
@@ -60,6 +64,7 @@ class ScriptedPeer final : public Process, private wire::Endpoint {
 
   const config::ClusterConfig& config_;
   SessionChecker& sessions_;
+  FormatLevel link_format_ = wire::get_oldest_format();
   bool is_reading_ = true;
   size_t lost_link_count_ = 0;
   std::map<wire::LinkId, Principal> links_;

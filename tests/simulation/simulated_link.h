@@ -17,7 +17,9 @@ class SimulatedLink final : public history::NodeLink {
         peer_(peer),
         server_(server),
         frame_hook_(std::move(frame_hook)),
-        timeout_(timeout) {}
+        timeout_(timeout) {
+    peer_.set_link_format(get_format());
+  }
   ~SimulatedLink() override { peer_.crash(); }
 
   Result<> send_frame(ByteView frame) override {

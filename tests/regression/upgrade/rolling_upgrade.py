@@ -24,7 +24,7 @@ ROLLED_NODES = [node for node in NODES if node != LIAR] + [("mirror", 0), ("mirr
 MEMBER_CLIENT = 3
 TIMEOUT_SECONDS = 60
 VERSION = subprocess.check_output([CURRENT, "--version"], text=True).strip()
-TOO_OLD_ERROR = "this release reads up to format 7; upgrade this program"
+TOO_OLD_ERROR = "this release reads up to format 8; upgrade this program"
 
 
 def require_condition(description: str, predicate: Callable[[], object]) -> None:
@@ -158,7 +158,7 @@ def wait_for_checkpoint() -> None:
 def finalize_upgrade(*options: object) -> tuple[int | None, list[str]]:
     """Returns the exit code, and the names of the processes that are too old."""
     exit_code, _, errors = cluster.run("admin", "finalize-upgrade", *options, program=NEXT)
-    lines = [line for line in errors.splitlines() if line.endswith("reads up to format 7")]
+    lines = [line for line in errors.splitlines() if line.endswith("reads up to format 8")]
     return exit_code, sorted(line.split(":")[0].strip().split("@")[0] for line in lines)
 
 
@@ -180,7 +180,7 @@ def require_old_processes(expected_names: list[str]) -> None:
         f"finalize-upgrade to name {expected_names}",
         lambda: finalize_upgrade() == (1, sorted(expected_names)),
     )
-    require_equal("the active format", cluster.status()["format"] or 7, 7)
+    require_equal("the active format", cluster.status()["format"] or 8, 8)
 
 
 def read_log_rows(*options: str) -> list[JsonObject]:
@@ -211,10 +211,10 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     member_orders: list[str] = []
     trade_through_gateway()
     node_names = [f"{kind}-{index}" for kind, index in [*ROLLED_NODES, LIAR, OLD_MIRROR]]
+    require_output("Format 8 is active.", CURRENT)
     require_old_processes([*node_names, "gateway", "tail", "tail", "tail"])
     all_names = [*node_names, *(f"{name}@{socket.gethostname()}" for name in ("gateway", "tail"))]
     require_output("trading would stop: 0 replicas", NEXT, "--ignore", *all_names)
-    require_output("Format 7 is active.", CURRENT)
 
     roll_processes(NEXT, ROLLED_NODES, followers)
     wait_for_checkpoint()
@@ -227,7 +227,7 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     require_equal("new records", sum_metric("memory", "next_release_written_records_total"), 0)
 
     name = f"tail@{socket.gethostname()}/{old_follower.process.pid}"
-    old_reader = {"name": name, "version": VERSION, "newest_format": 7}
+    old_reader = {"name": name, "version": VERSION, "newest_format": 8}
     require_condition("status to list it", lambda: old_reader in cluster.status()["readers"])
     ignore_options = ("--ignore", "replica-4", "mirror-2", name)
     require_condition("the activation", lambda: finalize_upgrade(*ignore_options)[0] == 0)
@@ -241,7 +241,7 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     errors = old_follower.process.communicate()[1]
     old_follower.stop_process()
     require_too_old_error("the subscriber", old_follower.process.returncode, errors)
-    if f"format 8 after slot {len(old_follower.rows)}," not in errors:
+    if f"format 9 after slot {len(old_follower.rows)}," not in errors:
         fail_test(f"expected a stop after slot {len(old_follower.rows)}; got {errors}")
     old_follower.start_process(NEXT)
     for node, log_name in ((LIAR, "liar.log"), (OLD_MIRROR, "mirror-2.log")):
@@ -261,10 +261,10 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     ):
         require_condition(name, lambda: sum_metric(kind, f"next_release_{name}_total") > 0)
     for node in (("memory", 0), ("mirror", 1)):
-        require_condition("store format 8", lambda: cluster.metrics(*node).get("store_format") == 8)
+        require_condition("store format 9", lambda: cluster.metrics(*node).get("store_format") == 9)
         cluster.kill(*node)
         exit_code, _, errors = cluster.run(node[0], "--id", node[1])
-        if exit_code != 1 or "has disk format version 8" not in errors:
+        if exit_code != 1 or "has disk format version 9" not in errors:
             fail_test(f"expected this release to refuse the disk of {node}; got {errors[-400:]}")
         start_node(node, NEXT)
     trade_through_gateway()
@@ -307,7 +307,7 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     require_condition("the whole archive", lambda: len(export_archive(NEXT)[1]) == len(rows))
     exit_code, exported_rows, errors = export_archive(CURRENT)
     require_too_old_error("export", exit_code, errors)
-    if f"format 8 after slot {len(exported_rows)}," not in errors:
+    if f"format 9 after slot {len(exported_rows)}," not in errors:
         fail_test(f"expected export to stop after slot {len(exported_rows)}; got {errors}")
     for arguments in (
         ("verify", "--archive", archive), ("verify",), ("tail", "--from", "latest"),

@@ -13,7 +13,7 @@ class LogClockTest : public testing::Test, public LogFixture {
  protected:
   // Applies a batch of format `version` in which each of `replicas` states `time` and `lease_time`.
   bool apply_statements(const std::vector<uint32_t>& replicas, WallTime time, Duration lease_time,
-                        uint8_t version = wire::kCurrentFormat) {
+                        uint8_t version = wire::kBaseFormat) {
     BatchHeader header{.version = version, .timestamp = time};
     for (const uint32_t replica : replicas) {
       header.clocks.push_back(sign_statement({replica}, time, lease_time, version));
@@ -135,7 +135,7 @@ TEST_F(LogClockTest, ReplayIgnoresTheClocksThatLiarsWroteBeforeTheUpgrade) {
 }
 
 TEST_F(LogClockTest, StatementsOfReplacedKeysDoNotCount) {
-  apply_successive_lies(wire::kCurrentFormat);
+  apply_successive_lies(wire::kBaseFormat);
   EXPECT_EQ(state.get_timestamp(), kStartTime + kMaxClockLead);
   EXPECT_EQ(state.get_lease_time(), 0s);
 }

@@ -12,7 +12,7 @@
 
 namespace fenceline::next_release {
 
-inline constexpr FormatLevel kFormat = 8;
+inline constexpr FormatLevel kFormat = 9;
 
 inline std::atomic<uint64_t> received_field_count = 0;
 inline std::atomic<uint64_t> applied_entry_count = 0;
