@@ -38,7 +38,8 @@ ConnectedReaders query_readers(const config::ClusterConfig& config, const crypto
                                const ClusterStatus& status) {
   net::NodeQuery query{.nodes = status.list_reachable_nodes(Role::kMemoryNode),
                        .request = wire::encode_message(net::ReaderListRequest{}),
-                       .reply_type = net::ReaderListReply::kType};
+                       .reply_type = net::ReaderListReply::kType,
+                       .formats = {}};
   for (const NodeStatus& mirror : status.mirrors) {
     if (mirror.metrics) {
       query.nodes.push_back(mirror.node);

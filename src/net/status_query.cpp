@@ -107,7 +107,7 @@ Result<std::vector<Result<Bytes>>> run_query(const config::ClusterConfig& config
   TlsHost host(**loop, **dialer, key,
                {.cluster_id = config.id,
                 .durability = config.durability,
-                .link_formats = {query.format, query.format}});
+                .link_formats = query.formats});
   QueryEndpoint endpoint(host, config, query);
   host.start(endpoint);
   const auto get_deadline = [&, start_time = host.get_time()] {
@@ -147,8 +147,12 @@ std::vector<Result<Bytes>> query_nodes(const config::ClusterConfig& config,
 std::vector<Result<Metrics>> query_status(const config::ClusterConfig& config,
                                           const crypto::PrivateKey& key,
                                           const std::vector<Principal>& nodes, Duration timeout) {
-  const NodeQuery query{nodes, wire::encode_message(wire::StatusRequest{}),
-                        wire::StatusReply::kType, timeout};
+  // Both messages never change, so a server of the next release answers too.
+  const NodeQuery query{.nodes = nodes,
+                        .request = wire::encode_message(wire::StatusRequest{}),
+                        .reply_type = wire::StatusReply::kType,
+                        .timeout = timeout,
+                        .formats = {}};
   std::vector<Result<Metrics>> results;
   for (const Result<Bytes>& reply : query_nodes(config, key, query)) {
     results.push_back(reply.and_then(decode_status));

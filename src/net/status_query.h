@@ -23,8 +23,8 @@ struct NodeQuery {
   // `timeout_after_quorum`.
   std::function<bool(ByteView)> completes_quorum;
   Duration timeout_after_quorum = std::chrono::seconds(1);
-  // Of `request` and the replies. The links speak no other.
-  FormatLevel format = wire::get_oldest_format();
+  // `request` and the replies must have one layout in all of these.
+  wire::LinkFormats formats{.newest = wire::get_oldest_format()};
 };
 
 // Returns, in the order of query.nodes, each node's reply frame or the reason that it gave none.
