@@ -36,6 +36,8 @@ Result<> place_archive_hold(const OperatorClient& client, const memory::SetArchi
   return node_count == 0 ? Result<>() : client.command_memory_nodes({command}, node_count);
 }
 
+}  // namespace
+
 // The hold stays, so that an option that was left out by mistake loses no history.
 void report_removed_archive(const config::ClusterConfig& previous, MirrorId id) {
   if (previous.mirrors.contains(id) && !previous.mirrors.at(id).archive_location.empty()) {
@@ -45,8 +47,6 @@ void report_removed_archive(const config::ClusterConfig& previous, MirrorId id) 
         id.value));
   }
 }
-
-}  // namespace
 
 void add_mirror_id_option(CLI::App& parser, uint32_t& id) {
   add_integer_option(parser, "--id", id, 0, kMaxMirrorCount - 1, "Mirror identifier, from 0")

@@ -22,6 +22,9 @@ struct MirrorOptions {
   std::string archive_location;
 };
 
+// Says that retention still waits for the archive that mirror `id` had in `previous`, if it had
+// one.
+void report_removed_archive(const config::ClusterConfig& previous, MirrorId id);
 void add_mirror_id_option(CLI::App& parser, uint32_t& id);
 void add_mirror_options(CLI::App& parser, MirrorOptions& options);
 // A repetition replaces the mirror's settings, and keeps its key if the key file exists.

@@ -5,11 +5,14 @@
 
 #include <fmt/format.h>
 
+#include "cli/add_mirror.h"
 #include "cli/init.h"
 #include "cli/output.h"
+#include "cli/promotion_evidence.h"
 #include "config/cluster_directory.h"
 #include "config/config_signatures.h"
 #include "config/standby.h"
+#include "history/operator_log.h"
 
 namespace fenceline::cli {
 namespace {
@@ -72,6 +75,43 @@ config::ClusterConfig erase_standby(config::ClusterConfig config) {
   return config;
 }
 
+// A sentence that says why the standby may have traded, or is the only site that still can.
+std::optional<std::string> find_begun_promotion(const OperatorClient& client,
+                                                const history::OperatorLog& log) {
+  if (std::optional<std::string> evidence = find_started_promotion(client)) {
+    return evidence;
+  }
+  for (const NodeStatus& node : client.get_status().nodes) {
+    if (node.node.role == Role::kMemoryNode && node.metrics &&
+        node.metrics->get_value("site_replaced") != 0) {
+      return to_string(node.node) + " of the active site is sealed for it";
+    }
+  }
+  const uint64_t number = log.generations.empty() ? 0 : log.generations.rbegin()->first;
+  if (!client.get_config().has_membership(config::get_generation_membership(number))) {
+    return fmt::format("operator-log holds its history generation {}", number);
+  }
+  return std::nullopt;
+}
+
+// The removal replaces the only files that describe the standby's servers.
+Result<> check_standby_removal(const OperatorClient& client, const StandbyOptions& options) {
+  const Result<history::OperatorLog> log =
+      history::load_operator_log(client.get_directory(), client.get_config());
+  FENCELINE_RETURN_IF_ERROR(log);
+  const std::optional<std::string> evidence =
+      options.is_standby_erased ? find_promoted_server(client) : find_begun_promotion(client, *log);
+  if (evidence) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "nothing was changed, because a promotion of site {0} has begun: {1}. That "
+                      "site can hold the only copy of acknowledged orders; run `fenceline admin "
+                      "promote --site {0}`. If its servers are stopped and their data is lost for "
+                      "good, state that with --standby-is-erased",
+                      options.site, *evidence);
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_site_option(CLI::App& parser, std::string& site) {
@@ -87,6 +127,12 @@ void add_standby_options(CLI::App& parser, StandbyOptions& options) {
   add_host_options(parser, options.cluster);
   add_integer_option(parser, "--mirrors", options.cluster.mirror_count, 1, kMaxMirrorCount,
                      "Mirrors, which run on the hosts of the first memory nodes");
+}
+
+void add_standby_removal_options(CLI::App& parser, StandbyOptions& options) {
+  add_site_option(parser, options.site);
+  parser.add_flag("--standby-is-erased", options.is_standby_erased,
+                  "Remove it although its promotion has begun, and give up what only it held");
 }
 
 Result<> add_standby(const OperatorClient& client, const StandbyOptions& options) {
@@ -129,12 +175,14 @@ Result<> add_standby(const OperatorClient& client, const StandbyOptions& options
   return {};
 }
 
-Result<> remove_standby(const OperatorClient& client, const std::string& site) {
+Result<> remove_standby(const OperatorClient& client, const StandbyOptions& options) {
+  const std::string& site = options.site;
   FENCELINE_RETURN_IF_ERROR(config::validate_site_name(site));
   if (const auto& standby = client.get_config().standby; !standby || standby->site != site) {
     write_output(fmt::format("Site {} is not the standby in cluster.toml.\n", site));
     return {};
   }
+  FENCELINE_RETURN_IF_ERROR(check_standby_removal(client, options));
   const config::ClusterConfig config = erase_standby(client.get_config());
   FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), config));
@@ -143,6 +191,9 @@ Result<> remove_standby(const OperatorClient& client, const std::string& site) {
       "clients. Then stop the standby's servers, delete their keys and data, and run `fenceline "
       "admin vote-without-standby --forget-standby`.\n",
       site));
+  for (const MirrorId id : client.get_config().list_standby_mirrors()) {
+    report_removed_archive(client.get_config(), id);
+  }
   return {};
 }
 

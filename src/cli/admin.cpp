@@ -305,11 +305,12 @@ void add_mirror_and_site_actions(const ActionAdder& add_action, AdminOptions& op
                                    return add_standby(client, parsed.standby);
                                  }),
                       options.standby);
-  add_site_option(add_action("remove-standby", "Remove the standby site from cluster.toml",
-                             [](const OperatorClient& client, const AdminOptions& parsed) {
-                               return remove_standby(client, parsed.standby.site);
-                             }),
-                  options.standby.site);
+  add_standby_removal_options(
+      add_action("remove-standby", "Remove the standby site from cluster.toml",
+                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                   return remove_standby(client, parsed.standby);
+                 }),
+      options.standby);
   add_promote_options(add_action("promote", "Make the standby the active site",
                                  [](OperatorClient& client, const AdminOptions& parsed) {
                                    return promote_site(client, parsed.promotion);

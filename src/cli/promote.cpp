@@ -144,6 +144,23 @@ void print_promotion(const OperatorClient& client, const history::OperatorLog& l
   }
 }
 
+// Fails if a later command has sealed so many of the promoted nodes that no majority can vote.
+Result<> check_site_unsealed(const OperatorClient& client) {
+  const config::ClusterConfig& config = client.get_config();
+  const auto is_sealed = [](const NodeStatus& node) {
+    return node.metrics && node.metrics->get_value("sealed") != 0 &&
+           node.metrics->get_value("standby") == 0 && node.metrics->get_value("site_replaced") == 0;
+  };
+  if (std::ranges::count_if(client.get_status().nodes, is_sealed) >
+      config.get_memory_node_count() - config.get_quorums().memory_majority) {
+    return make_error(ErrorCode::kUnavailable,
+                      "site {} is promoted, but a later command has sealed its memory nodes, so it "
+                      "does not trade; run `fenceline admin accept-loss`",
+                      config.site);
+  }
+  return {};
+}
+
 // The generation with which the membership of `config` started, or 0 if `log` lacks it. Of those
 // that interrupted commands have signed, it is the last.
 uint64_t find_promotion(const config::ClusterConfig& config, const history::OperatorLog& log) {
@@ -168,8 +185,11 @@ void add_promote_options(CLI::App& parser, PromoteOptions& options) {
       "State that the old site runs no more, and give up the orders that only it holds");
   parser.add_flag("--ignore-mirrors", options.should_ignore_mirrors,
                   "Give up the history that only archives and other sites' mirrors hold");
-  parser.add_flag("--skip-unreadable-data", options.should_skip_unreadable_data,
-                  "Give up the history that the old site's memory nodes hold after a gap");
+  parser.add_flag(
+      "--skip-unreadable-data", options.should_skip_unreadable_data,
+      "Give up the history that the old site's memory nodes hold, but that cannot be copied");
+  parser.add_flag("--allow-long-pause", options.can_pause_long,
+                  "Stop the old site although the copy does not catch up with it");
   add_incomplete_log_option(parser, options.can_use_incomplete_log);
 }
 
@@ -179,6 +199,7 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
   Result<history::OperatorLog> log = history::load_operator_log(client.get_directory(), config);
   FENCELINE_RETURN_IF_ERROR(log);
   if (options.site == config.site) {
+    FENCELINE_RETURN_IF_ERROR(check_site_unsealed(client));
     print_promotion(client, *log, find_promotion(config, *log));
     return {};
   }
@@ -188,7 +209,8 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
                       config.standby ? "that is site " + config.standby->site
                                      : "create it with `fenceline admin add-standby`");
   }
-  FENCELINE_RETURN_IF_ERROR(check_standby_readiness(client, options.is_old_site_stopped));
+  FENCELINE_RETURN_IF_ERROR(
+      check_standby_readiness(client, client.get_status(), options.is_old_site_stopped));
   const config::ClusterConfig site = config::get_standby_config(config);
   const Result<config::Generation> generation = history::promote_standby(
       {.config = config,
@@ -198,6 +220,7 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
        .is_old_site_stopped = options.is_old_site_stopped,
        .can_use_incomplete_log = options.can_use_incomplete_log,
        .can_skip_unreadable_data = options.should_skip_unreadable_data,
+       .can_pause_long = options.can_pause_long,
        .open_link = make_link_opener(client, options.is_old_site_stopped),
        .run_tasks = run_in_threads,
        .save_record =
@@ -205,11 +228,18 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
              log->add_record(record);
              return history::save_operator_record(client.get_directory(), record);
            },
+       .check_standby =
+           [&] {
+             return check_standby_readiness(client,
+                                            StatusReader(config, client.get_key()).read_status(),
+                                            options.is_old_site_stopped);
+           },
        .fence_standby =
            [&](bool is_sealed) {
              return history::fence_standby(config, client.get_key(), is_sealed);
            },
        .report_warning = print_source_warning,
+       .report_progress = [](const std::string& step) { write_diagnostic("{}\n", step); },
        .read_mirrored_tail = options.should_ignore_mirrors ? nullptr : make_tail_source(client)});
   FENCELINE_RETURN_IF_ERROR(generation);
   const memory::RetentionRule rule = read_old_retention_rule(
@@ -218,6 +248,7 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
   copy_retention_rule(rule, *log, client);
   // It comes last, because a repetition under the new file only prints the report.
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), site));
+  FENCELINE_RETURN_IF_ERROR(check_site_unsealed(client));
   print_promotion(client, *log, generation->number);
   return {};
 }

@@ -14,6 +14,7 @@ struct PromoteOptions {
   bool should_ignore_mirrors = false;
   bool should_skip_unreadable_data = false;
   bool can_use_incomplete_log = false;
+  bool can_pause_long = false;
 };
 
 void add_promote_options(CLI::App& parser, PromoteOptions& options);

@@ -38,12 +38,12 @@ std::string describe_missing_nodes(const ClusterStatus& status, Role role, size_
 
 }  // namespace
 
-Result<> check_standby_readiness(const OperatorClient& client, bool is_old_site_stopped) {
+Result<> check_standby_readiness(const OperatorClient& client, ClusterStatus status,
+                                 bool is_old_site_stopped) {
   // A running node may have missed the status timeout.
   constexpr int kMaxRetryCount = 5;
   const config::ClusterConfig& config = client.get_config();
   const config::ClusterConfig site = config::get_standby_config(config);
-  ClusterStatus status = client.get_status();
   uint64_t format = 0;
   for (int retry_count = 0;; ++retry_count) {
     format = std::max(format, status.active_format);

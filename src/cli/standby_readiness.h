@@ -1,5 +1,5 @@
-// The check with which `admin promote` starts. A sealed site never trades again, so the standby
-// must be able to trade before the command changes anything.
+// The check with which `admin promote` starts, and which it repeats before the seal. A sealed site
+// never trades again, so the standby must be able to trade before the command changes anything.
 #pragma once
 
 #include "cli/operator_client.h"
@@ -8,8 +8,8 @@ namespace fenceline::cli {
 
 // Fails unless this program, a witness quorum of the standby's replicas and a majority of its
 // memory nodes read the active format. With `is_old_site_stopped`, no trading is at risk, so
-// missing nodes only cause a warning. The config of `client` has a standby.
-[[nodiscard]] Result<> check_standby_readiness(const OperatorClient& client,
+// missing nodes only cause a warning. The config of `client` has a standby, and `status` is recent.
+[[nodiscard]] Result<> check_standby_readiness(const OperatorClient& client, ClusterStatus status,
                                                bool is_old_site_stopped);
 
 }  // namespace fenceline::cli

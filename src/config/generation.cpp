@@ -20,8 +20,14 @@ Result<> validate_number(const ClusterConfig& config, uint64_t number) {
 
 uint64_t Generation::get_lineage(uint64_t generation) const {
   if (succession) {
+    const bool is_known =
+        std::ranges::count(shared_prefixes, generation, &SharedPrefix::generation) > 0;
     for (const LosslessStart& start : succession->lossless_starts) {
-      if (start.generation == generation) {
+      // A lossless start proves that no known earlier generation of its membership has traded.
+      const bool is_replaced =
+          is_known && generation < start.generation &&
+          get_generation_membership(generation) == get_generation_membership(start.generation);
+      if (start.generation == generation || is_replaced) {
         return start.lineage;
       }
     }

@@ -75,7 +75,8 @@ struct Generation {
     const auto prefix = std::ranges::find(shared_prefixes, generation, &SharedPrefix::generation);
     return prefix == shared_prefixes.end() ? SharedPrefix{generation} : *prefix;
   }
-  // `generation` is this one or an earlier one.
+  // `generation` is this one or an earlier one. One that an interrupted promotion has signed, and
+  // that a lossless one has replaced, has the lineage of the latter.
   [[nodiscard]] uint64_t get_lineage(uint64_t generation) const;
   // The longest prefix that is shared with any generation in the lineage of `generation`.
   [[nodiscard]] SharedPrefix get_lineage_prefix(uint64_t generation) const;

@@ -133,7 +133,8 @@ class GenerationChange {
     FENCELINE_RETURN_IF_ERROR(options_.can_use_incomplete_log ? Result<>()
                                                               : check_log_baseline(log_));
     FENCELINE_RETURN_IF_ERROR(preview_unproven_tail(number));
-    FENCELINE_RETURN_IF_ERROR(command_nodes({memory::SealGeneration{number}}, answering_count_));
+    FENCELINE_RETURN_IF_ERROR(
+        run_step([&](NodeSource& node) { return seal_node(node, number); }, answering_count_));
     FENCELINE_RETURN_IF_ERROR(repeat_node_replacements());
     lift_replaced_retention_rules();
     nodes_ = reopen_nodes();

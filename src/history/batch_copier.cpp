@@ -20,9 +20,9 @@ Result<> BatchCopier::flush_batches() {
   first_batch_ += std::exchange(buffered_count_, 0);
   const Bytes run = std::exchange(run_, {});
   nodes_.run_step([&](NodeSource& node) {
-    return run.empty() || !is_sealed(node)
-               ? Result<>()
-               : send_command(node, {memory::CopyBatches{generation_, first_batch, run}});
+    return is_sealed(node)
+               ? send_command(node, {memory::CopyBatches{generation_, first_batch, run}})
+               : Result<>();
   });
   return nodes_.require_majority();
 }

@@ -15,6 +15,8 @@ class BatchCopier {
 
   // Both fail unless a majority of the nodes remains.
   [[nodiscard]] Result<> add_batch(ByteView batch);
+  // Even without a new batch, it removes the nodes that have failed, restarted or been sealed by
+  // another command.
   [[nodiscard]] Result<> flush_batches();
 
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }

@@ -109,6 +109,11 @@ Result<> send_command(NodeSource& node, const memory::OperatorRequest& request) 
   }
 }
 
+Result<> seal_node(NodeSource& node, uint64_t next_number) {
+  const uint64_t current_number = node.reader.get_generation_report().generation.get_number();
+  return send_command(node, {memory::SealGeneration{next_number, current_number}});
+}
+
 Result<> copy_history(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan) {
   if (!can_enter_generation(node, plan.generation.statement)) {
     return make_error(

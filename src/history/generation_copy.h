@@ -26,6 +26,9 @@ using NodeSources = std::vector<Result<NodeSource>>;
 
 // Repeats `request` for a bounded time while the node refuses it.
 [[nodiscard]] Result<> send_command(NodeSource& node, const memory::OperatorRequest& request);
+// The same for the seal, which cannot be undone. The node refuses it if it has left the generation
+// that `node` shows.
+[[nodiscard]] Result<> seal_node(NodeSource& node, uint64_t next_number);
 
 // Gives the sealed `node` the checkpoints and batches of `plan` that follow its own checkpoint.
 [[nodiscard]] Result<> copy_history(NodeSource& node, SurvivingHistory& history,

@@ -76,7 +76,7 @@ Result<Reply> NodeReader::receive_reply() {
 template <typename Reply, typename Request>
 Result<Reply> NodeReader::exchange_messages(const Request& request) {
   streamed_range_.reset();
-  FENCELINE_RETURN_IF_ERROR(link_->send_frame(wire::encode_message(request)));
+  FENCELINE_RETURN_IF_ERROR(link_->send_message(request));
   return receive_reply<Reply>();
 }
 
@@ -97,9 +97,9 @@ Result<Reply> NodeReader::request_reply(const Request& request) {
 }
 
 Result<learner::NodeView> NodeReader::read_view() {
-  FENCELINE_RETURN_IF_ERROR(link_->send_frame(wire::encode_message(
-      memory::WatchRequest{memory::WatchMode::kDigests, should_show_withheld_logs_})));
-  FENCELINE_RETURN_IF_ERROR(link_->send_frame(wire::encode_message(memory::SyncRequest{1})));
+  FENCELINE_RETURN_IF_ERROR(link_->send_message(
+      memory::WatchRequest{memory::WatchMode::kDigests, should_show_withheld_logs_}));
+  FENCELINE_RETURN_IF_ERROR(link_->send_message(memory::SyncRequest{1}));
   restart_timeout();
   learner::NodeView view;
   for (bool is_synced = false; !is_synced;) {
@@ -118,7 +118,7 @@ Result<learner::NodeView> NodeReader::read_view() {
     return entry.first.term < generation_report_.generation.current.statement.first_term;
   });
   FENCELINE_RETURN_IF_ERROR(
-      link_->send_frame(wire::encode_message(memory::WatchRequest{memory::WatchMode::kTableOnly})));
+      link_->send_message(memory::WatchRequest{memory::WatchMode::kTableOnly}));
   return view;
 }
 
@@ -217,7 +217,8 @@ Result<memory::NodeMessage> NodeReader::receive_message() {
   Result<Bytes> frame = link_->receive_frame();
   FENCELINE_RETURN_IF_ERROR(frame);
   frame_ = std::move(*frame);
-  std::optional<memory::NodeMessage> message = wire::decode_message<memory::NodeMessage>(frame_);
+  std::optional<memory::NodeMessage> message =
+      wire::decode_message<memory::NodeMessage>(frame_, link_->get_format());
   if (!message) {
     return make_error(ErrorCode::kCorrupt, "the node sent a malformed message");
   }

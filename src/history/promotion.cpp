@@ -5,78 +5,25 @@
 #include "base/error.h"
 #include "config/standby.h"
 #include "history/batch_copier.h"
-#include "history/mirrored_history.h"
+#include "history/earlier_promotion.h"
+#include "history/retained_history.h"
 #include "history/standby_history.h"
 #include "history/unplanned_history.h"
+#include "memory/protocol/standby_protocol.h"
 
 namespace fenceline::history {
 namespace {
 
-// The copy follows the running old site until a round is this small, or for this many rounds.
+// The copy follows the trading old site until a round is this small, or until this many rounds have
+// failed to shrink. The last round estimates the pause.
 constexpr size_t kMaxLastRoundBytes = 4 * kMiB;
-constexpr int kMaxRoundCount = 10;
+constexpr int kMaxStalledRoundCount = 3;
+constexpr std::chrono::seconds kMaxLastRoundTime(2);
 
-// Sends EnterGeneration again, if it has reached too few nodes for any to vote. `entered` is the
-// index of one of them. Only nodes that hold the interrupted command's copy take part.
-Result<> repeat_entry(SiteNodes& nodes, size_t entered) {
-  NodeReader& reader = nodes.get_reader(entered);
-  const config::SignedGeneration generation = reader.get_generation_report().generation.current;
-  const uint64_t number = generation.statement.number;
-  const auto start = reader.read_retained_checkpoint(memory::CheckpointSelector::kNewest, 0);
-  FENCELINE_RETURN_IF_ERROR(start);
-  const uint64_t end_batch = start->get_batch_count();
-  const auto base =
-      reader.read_retained_checkpoint(memory::CheckpointSelector::kBatchCountAtMost, end_batch - 1);
-  FENCELINE_RETURN_IF_ERROR(base);
-  nodes.run_step([&](NodeSource& node) -> Result<> {
-    if (get_generation_state(node).get_number() == number) {
-      return {};
-    }
-    if (get_generation_state(node).min_next_number != number ||
-        node.view.get_checkpoint().batch_count < base->get_batch_count()) {
-      return make_error(ErrorCode::kUnavailable, "it lacks the copy for generation {}", number);
-    }
-    // The empty checkpoint only restarts the copy.
-    return send_command(node, {memory::CopyCheckpoint{number}});
-  });
-  BatchCopier copier(nodes, number, base->get_batch_count());
-  for (uint64_t batch = base->get_batch_count(); batch < end_batch;) {
-    const Result<memory::PackedRegisters> run = reader.read_history(batch, end_batch);
-    FENCELINE_RETURN_IF_ERROR(run);
-    for (const ByteView value : *run) {
-      FENCELINE_RETURN_IF_ERROR(copier.add_batch(value));
-      ++batch;
-    }
-  }
-  FENCELINE_RETURN_IF_ERROR(copier.flush_batches());
-  return nodes.command_majority(
-      {memory::EnterGeneration{generation, start->certified.checkpoint, start->state}});
-}
-
-// Returns nullopt unless an earlier command has made a node of `site` enter a generation.
-Result<std::optional<config::Generation>> complete_earlier_promotion(
-    const config::ClusterConfig& site, SiteNodes& nodes) {
-  const auto get_number = [](const Result<NodeSource>& node) {
-    return node ? get_generation_state(*node).get_number() : 0;
-  };
-  const auto latest = std::ranges::max_element(nodes.get_nodes(), {}, get_number);
-  if (config::get_generation_membership(get_number(*latest)) < site.get_membership_number()) {
-    return std::nullopt;
-  }
-  const config::Generation generation = get_generation_state(**latest).current.statement;
-  size_t entered_count = 0;
-  bool has_voted = false;
-  for (const Result<NodeSource>& node : nodes.get_nodes()) {
-    if (get_number(node) == generation.number) {
-      ++entered_count;
-      has_voted |= node->view.get_table().epoch != Epoch{generation.first_term + 1, 0};
-    }
-  }
-  if (!has_voted && entered_count < site.get_quorums().memory_majority) {
-    FENCELINE_RETURN_IF_ERROR(repeat_entry(nodes, latest - nodes.get_nodes().begin()));
-  }
-  return generation;
-}
+struct CopyRound {
+  size_t byte_count = 0;
+  Duration duration{};
+};
 
 // As a BatchSource, it serves the batches of the standby's mirrors, then those of the old site's
 // memory nodes, and then the tail of `unplanned_`.
@@ -102,14 +49,17 @@ class Promotion final : private BatchSource {
         options_.now);
     FENCELINE_RETURN_IF_ERROR(number);
     number_ = *number;
-    FENCELINE_RETURN_IF_ERROR(copy_checkpoint());
-    FENCELINE_RETURN_IF_ERROR(follow_old_site());
-    FENCELINE_RETURN_IF_ERROR(stop_old_site());
-    return copy_last_batches()
-        .and_then([&] { return enter_generation(); })
-        .map_error([](const Error& error) {
-          return Error{error.code,
-                       error.message + "\nNo site trades until the command is repeated."};
+    return seal_standby_nodes()
+        .and_then([&] { return copy_checkpoint(); })
+        .and_then([&] { return prepare_stop(); })
+        .and_then([&] { return stop_old_site(); })
+        .and_then([&] { return copy_last_batches(); })
+        .and_then([&] { return plan_promotion(); })
+        .and_then([&](const GenerationPlan& plan) {
+          return copy_operator_batches(plan).and_then([&] { return enter_generation(plan); });
+        })
+        .map_error([&](const Error& error) {
+          return Error{error.code, error.message + describe_effect()};
         });
   }
 
@@ -117,6 +67,23 @@ class Promotion final : private BatchSource {
   [[nodiscard]] bool has_recovery_base() const { return snapshot_ && snapshot_->is_complete(); }
   [[nodiscard]] const config::SignedGeneration& get_parent() const {
     return mirrors_.get_generation();
+  }
+
+  // An interrupted command can have sealed so many nodes that the others are no majority.
+  [[nodiscard]] bool is_sealed_already() const {
+    const auto is_node_sealed = [](const Result<NodeSource>& node) {
+      return node && is_sealed(*node);
+    };
+    return std::ranges::count_if(old_nodes_.get_nodes(), is_node_sealed) >
+           options_.config.get_memory_node_count() - options_.config.get_quorums().memory_majority;
+  }
+
+  // The end of the message of a failed step.
+  [[nodiscard]] std::string describe_effect() const {
+    if (is_old_site_sealed_) {
+      return "\nNo site trades until the command is repeated.";
+    }
+    return has_tried_seal_ ? "" : "\nThis command has not stopped the old site.";
   }
 
   // `effect` says what a stop leaves behind.
@@ -132,17 +99,26 @@ class Promotion final : private BatchSource {
         effect, describe_failures(snapshot_ ? snapshot_->get_sources() : old_nodes_.get_nodes()));
   }
 
+  // The fence needs the same quorum.
+  [[nodiscard]] Result<> check_mirror_quorum() const {
+    const size_t quorum = memory::get_fence_quorum(options_.config.list_standby_mirrors().size());
+    if (mirrors_.count_mirrors() < quorum) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the command needs {} of the standby's mirrors; start these and repeat "
+                        "it:{}",
+                        quorum, mirrors_.describe_failures());
+    }
+    return {};
+  }
+
   Result<> open_mirrors() {
-    const std::vector<MirrorId> ids = options_.config.list_standby_mirrors();
-    for (const MirrorId id : ids) {
+    for (const MirrorId id : options_.config.list_standby_mirrors()) {
       mirrors_.add_mirror(id, options_.open_link(site_, to_principal(id)));
     }
     mirrors_.read_summaries();
-    if (2 * mirrors_.count_mirrors() < ids.size()) {
-      return make_error(ErrorCode::kUnavailable,
-                        "nothing was changed, because the command needs {} of the standby's "
-                        "mirrors; start these and repeat it:\n  {}",
-                        (ids.size() + 1) / 2, fmt::join(mirrors_.list_failures(), "\n  "));
+    if (const Result<> quorum = check_mirror_quorum(); !quorum) {
+      return make_error(quorum.error().code, "nothing was changed, because {}",
+                        quorum.error().message);
     }
     config::SignedGeneration parent = mirrors_.find_latest_generation();
     if (snapshot_ && snapshot_->get_generation().statement.number >= parent.statement.number) {
@@ -162,16 +138,23 @@ class Promotion final : private BatchSource {
     return {};
   }
 
-  Result<> copy_checkpoint() {
-    base_ = mirrors_.read_checkpoint(UINT64_MAX);
-    FENCELINE_RETURN_IF_ERROR(builder_.restore_checkpoint(base_));
+  Result<> seal_standby_nodes() {
     nodes_.run_step([&](NodeSource& node) -> Result<> {
       if (!can_enter_generation(node, get_parent().statement)) {
         return make_error(ErrorCode::kHistoryChanged,
                           "it holds a copy of an abandoned history; move its data directory away");
       }
-      return send_command(node, {memory::SealGeneration{number_}});
+      return seal_node(node, number_);
     });
+    return nodes_.require_majority();
+  }
+
+  Result<> copy_checkpoint() {
+    Result<LoadedCheckpoint> base = has_recovery_base() ? retained_.copy_missing_history(number_)
+                                                        : mirrors_.read_checkpoint(UINT64_MAX);
+    FENCELINE_RETURN_IF_ERROR(base);
+    base_ = std::move(*base);
+    FENCELINE_RETURN_IF_ERROR(builder_.restore_checkpoint(base_));
     copier_.emplace(nodes_, number_, base_.get_batch_count());
     return nodes_.command_majority(
         {memory::CopyCheckpoint{number_, get_parent(), base_.certified, base_.state}});
@@ -182,58 +165,98 @@ class Promotion final : private BatchSource {
     return copier_->add_batch(batch);
   }
 
-  Result<> copy_mirrored_batches() {
+  Result<> read_mirror_summaries() {
     mirrors_.read_summaries();
     if (mirrors_.find_latest_generation().statement.number > get_parent().statement.number) {
       return make_error(ErrorCode::kHistoryChanged,
-                        "the old site has started another generation; repeat the command");
-    }
-    return mirrors_.visit_batches(builder_.get_batch_count(), mirrors_.get_batch_count(),
-                                  std::bind_front(&Promotion::copy_batch, this));
-  }
-
-  // Leaves little to copy while no site trades, even if the mirrors lag.
-  Result<> follow_old_site() {
-    FENCELINE_RETURN_IF_ERROR(copy_mirrored_batches());
-    if (has_recovery_base() && !std::ranges::any_of(old_nodes_.get_nodes(), [](const auto& node) {
-          return node && is_sealed(*node);
-        })) {
-      const size_t max_byte_count = copier_->get_byte_count() + kMaxMirroredTailBytes;
-      const Result<> copied = snapshot_->visit_batches(
-          builder_.get_batch_count(), snapshot_->get_newest_checkpoint().batch_count,
-          [&](ByteView batch) -> Result<> {
-            if (copier_->get_byte_count() > max_byte_count) {
-              return make_error(ErrorCode::kUnavailable, "they lack over {} MiB",
-                                kMaxMirroredTailBytes / kMiB);
-            }
-            return copy_batch(batch);
-          });
-      FENCELINE_RETURN_IF_ERROR(nodes_.require_majority());
-      if (!copied) {
-        return make_error(
-            ErrorCode::kUnavailable,
-            "the old site continues, because the standby's mirrors are too far behind "
-            "({}); wait until `fenceline status` shows one as current",
-            copied.error().message);
-      }
-    }
-    for (int round_count = 0; round_count < kMaxRoundCount; ++round_count) {
-      const size_t byte_count = copier_->get_byte_count();
-      FENCELINE_RETURN_IF_ERROR(copy_mirrored_batches());
-      FENCELINE_RETURN_IF_ERROR(copier_->flush_batches());
-      if (copier_->get_byte_count() - byte_count <= kMaxLastRoundBytes) {
-        break;
-      }
+                        "the mirrors have entered another generation; repeat the command");
     }
     return {};
+  }
+
+  // Copies up to `end_batch`, and beyond it what the mirrors hold.
+  Result<> copy_batches(uint64_t end_batch) {
+    return visit_stored_batches(builder_.get_batch_count(),
+                                std::max(end_batch, mirrors_.get_batch_count()),
+                                std::bind_front(&Promotion::copy_batch, this));
+  }
+
+  // Checks both sites' quorums and the older history, and copies what has been decided since.
+  Result<CopyRound> run_copy_round() {
+    Result<ClusterSnapshot> snapshot = old_nodes_.take_snapshot(/*must_be_sealed=*/false);
+    if (!snapshot || !snapshot->is_complete() ||
+        snapshot->get_generation().statement.number != get_parent().statement.number) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "no intact majority of the old site's memory nodes answers in history "
+          "generation {} any more; repeat the command{}",
+          get_parent().statement.number,
+          describe_failures(snapshot ? snapshot->get_sources() : old_nodes_.get_nodes()));
+    }
+    snapshot_ = std::move(snapshot);
+    FENCELINE_RETURN_IF_ERROR(read_mirror_summaries());
+    FENCELINE_RETURN_IF_ERROR(check_mirror_quorum());
+    Result<std::vector<config::LostRange>> absent = retained_.list_absent_ranges();
+    FENCELINE_RETURN_IF_ERROR(absent);
+    checked_ranges_ = {std::move(*absent), mirrors_.count_mirrors()};
+    const TimePoint start_time = options_.get_time();
+    const size_t byte_count = copier_->get_byte_count();
+    FENCELINE_RETURN_IF_ERROR(copy_batches(snapshot_->get_decided_batch_count()));
+    FENCELINE_RETURN_IF_ERROR(copier_->flush_batches());
+    return CopyRound{copier_->get_byte_count() - byte_count, options_.get_time() - start_time};
+  }
+
+  // Leaves little to copy while no site trades. A round can fail because the old site has trimmed
+  // its logs or changed its leader meanwhile.
+  Result<> follow_old_site() {
+    size_t min_byte_count = SIZE_MAX;
+    for (int stalled_count = 0;;) {
+      const Result<CopyRound> round = run_copy_round();
+      FENCELINE_RETURN_IF_ERROR(nodes_.require_majority());
+      if (round && round->byte_count <= kMaxLastRoundBytes &&
+          round->duration <= kMaxLastRoundTime) {
+        return {};
+      }
+      if (round && round->byte_count < min_byte_count / 10 * 9) {
+        min_byte_count = round->byte_count;
+      } else if (++stalled_count == kMaxStalledRoundCount) {
+        return round.and_then([&](const CopyRound& last) { return check_pause(last); });
+      }
+    }
+  }
+
+  [[nodiscard]] Result<> check_pause(const CopyRound& round) const {
+    if (round.duration <= kMaxLastRoundTime || options_.can_pause_long ||
+        options_.is_old_site_stopped) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the copy does not catch up with the old site: its last {:.1f} MB took {:.1f} "
+        "s, and trading would pause as long. Run the command at the standby site or "
+        "at a lower order rate, or accept the pause with --allow-long-pause",
+        round.byte_count / 1e6, std::chrono::duration<double>(round.duration).count());
+  }
+
+  // The seal cannot be undone, so a round directly precedes it. The check of the replicas can wait
+  // for a silent one, and would make that round's copy outdated.
+  Result<> prepare_stop() {
+    if (!has_recovery_base() || is_old_site_sealed_) {
+      return {};
+    }
+    return follow_old_site().and_then(options_.check_standby).and_then([&] {
+      return follow_old_site();
+    });
   }
 
   // The fence follows the seal, because it ends the mirrors' copy, and because a surviving node
   // keeps the old site from being silent until it is sealed.
   Result<> stop_old_site() {
+    FENCELINE_CHECK(nodes_.require_majority().has_value());
+    has_tried_seal_ = true;
     // A node whose reply is lost may be sealed too, so the snapshot decides.
     old_nodes_.run_step([&](NodeSource& node) {
-      std::ignore = send_command(node, {memory::SealGeneration{number_}});
+      std::ignore = seal_node(node, number_);
       const Result<> link_status = node.reader.get_link_status();
       return !link_status && link_status.error().code == ErrorCode::kTimeout ? link_status
                                                                              : Result<>();
@@ -248,75 +271,86 @@ class Promotion final : private BatchSource {
       snapshot_ = make_error(ErrorCode::kHistoryChanged, "the old site's nodes are outdated");
     }
     FENCELINE_RETURN_IF_ERROR(check_old_site("no site trades"));
-    return options_.fence_standby(has_recovery_base());
+    is_old_site_sealed_ |= has_recovery_base();
+    FENCELINE_RETURN_IF_ERROR(options_.fence_standby(has_recovery_base()));
+    is_old_site_sealed_ = true;
+    return {};
   }
 
   Result<> copy_last_batches() {
-    const Result<> mirrored = copy_mirrored_batches();
-    if (has_recovery_base()) {
-      const uint64_t end_batch = snapshot_->get_preserved_batch_count();
-      if (builder_.get_batch_count() > end_batch) {
-        return make_error(ErrorCode::kCorrupt,
-                          "the standby holds {} batches, but the old site only {}, so its disks "
-                          "were rolled back; stop that site, and use --old-site-is-stopped",
-                          builder_.get_batch_count(), end_batch);
-      }
-      return snapshot_->visit_batches(builder_.get_batch_count(), end_batch, std::bind_front(&Promotion::copy_batch, this));
+    FENCELINE_RETURN_IF_ERROR(read_mirror_summaries());
+    if (!has_recovery_base()) {
+      FENCELINE_RETURN_IF_ERROR(
+          mirrors_.visit_batches(builder_.get_batch_count(), mirrors_.get_batch_count(),
+                                 std::bind_front(&Promotion::copy_batch, this)));
+      return unplanned_.copy_batches();
     }
-    FENCELINE_RETURN_IF_ERROR(mirrored);
-    return unplanned_.copy_batches();
+    const uint64_t end_batch = snapshot_->get_preserved_batch_count();
+    if (const uint64_t batch_count =
+            std::max(builder_.get_batch_count(), mirrors_.get_batch_count());
+        batch_count > end_batch) {
+      return make_error(ErrorCode::kCorrupt,
+                        "the standby holds {} batches, but the old site only {}, so its disks "
+                        "were rolled back; stop that site, and use --old-site-is-stopped",
+                        batch_count, end_batch);
+    }
+    return copy_batches(end_batch);
   }
 
-  // A mirror lacks only what the parent has lost, and what the old site's retention had removed.
+  // The fence has stopped the mirrors' retention, so these ranges are final.
+  Result<std::vector<config::LostRange>> list_absent_ranges() {
+    if (!has_recovery_base()) {
+      if (mirrors_.count_mirrors() == 0) {
+        return make_error(ErrorCode::kUnavailable, "no mirror of the standby answers:{}",
+                          mirrors_.describe_failures());
+      }
+      return mirrors_.list_missing_ranges(
+          {base_.get_batch_count(), base_.certified.checkpoint.seek_key});
+    }
+    Result<std::vector<config::LostRange>> ranges = retained_.list_absent_ranges();
+    if (ranges || !checked_ranges_ || mirrors_.count_mirrors() == checked_ranges_->mirror_count) {
+      return ranges;
+    }
+    // The backfill waits for that mirror, as for one that fails after the promotion.
+    options_.report_progress(
+        fmt::format("a mirror that alone holds older history has failed. Start it, and keep the "
+                    "old site's data "
+                    "until the new memory nodes are healthy:{}",
+                    mirrors_.describe_failures()));
+    return checked_ranges_->absent_ranges;
+  }
+
+  // Only the old site's nodes show that retention has removed a range.
   [[nodiscard]] uint64_t find_last_expired_slot(
       const std::vector<config::LostRange>& ranges) const {
     const config::Generation& parent = get_parent().statement;
     const auto parent_report = options_.log.reports.find(parent.number);
+    const uint64_t expired_slot =
+        has_recovery_base() ? retained_.get_last_expired_slot() : UINT64_MAX;
     uint64_t last_slot =
         parent_report == options_.log.reports.end() ? 0 : parent_report->second.last_expired_slot;
     for (const config::LostRange& range : ranges) {
       if (!config::LostHistory(parent).is_range_end(range.end.batch_count)) {
-        last_slot = std::max(last_slot, range.end.last_slot);
+        last_slot = std::max(last_slot, std::min(range.end.last_slot, expired_slot));
       }
     }
     return ranges.empty() ? 0 : last_slot;
   }
 
-  // The last generation that an earlier command has signed for this site, unless none of them can
-  // have traded. No node that answers has entered one, which proves that if a majority still has
-  // the stores that the first of those commands sealed.
-  [[nodiscard]] const config::Generation* find_possibly_started_promotion() const {
-    const auto& generations = options_.log.generations;
-    const auto first =
-        generations.lower_bound(site_.get_membership_number() * config::kGenerationsPerMembership);
-    if (first == generations.end()) {
-      return nullptr;
-    }
-    const auto has_original_store = [&](const Result<NodeSource>& node) {
-      const uint64_t number = node ? get_generation_state(*node).first_operator_seal : 0;
-      return number != 0 && number <= first->first;
-    };
-    const bool is_abandoned = std::ranges::count_if(nodes_.get_nodes(), has_original_store) >=
-                              site_.get_quorums().memory_majority;
-    return is_abandoned ? nullptr : &generations.rbegin()->second;
-  }
-
   Result<GenerationPlan> plan_promotion() {
-    if (mirrors_.count_mirrors() == 0) {
-      return make_error(ErrorCode::kUnavailable, "no mirror of the standby answers:\n  {}",
-                        fmt::join(mirrors_.list_failures(), "\n  "));
-    }
+    const Result<std::vector<config::LostRange>> absent = list_absent_ranges();
+    FENCELINE_RETURN_IF_ERROR(absent);
+    const std::vector<config::LostRange>& ranges = *absent;
     const session::StateMachine& machine = builder_.get_machine();
     const config::Generation& parent = get_parent().statement;
     const uint64_t last_slot = machine.get_last_slot();
     config::Generation generation =
         continue_generation(site_, number_, parent,
                             {parent.number, builder_.get_batch_count(), last_slot}, options_.log);
-    const std::vector<config::LostRange> ranges = mirrors_.list_missing_ranges(
-        {base_.get_batch_count(), base_.certified.checkpoint.seek_key});
     store_lost_ranges(ranges, generation);
     // Consumers cannot tell two continuations of one lineage apart.
-    const config::Generation* earlier = find_possibly_started_promotion();
+    const config::Generation* earlier =
+        find_possibly_started_promotion(site_, options_.log, nodes_);
     const bool is_lossless = earlier == nullptr && has_recovery_base();
     if (earlier != nullptr) {
       options_.report_warning(fmt::format(
@@ -341,25 +375,36 @@ class Promotion final : private BatchSource {
     return plan;
   }
 
-  Result<config::Generation> enter_generation() {
-    const Result<GenerationPlan> plan = plan_promotion();
-    FENCELINE_RETURN_IF_ERROR(plan);
-    for (const Bytes& batch : plan->tail) {
+  Result<> copy_operator_batches(const GenerationPlan& plan) {
+    for (const Bytes& batch : plan.tail) {
       FENCELINE_RETURN_IF_ERROR(copier_->add_batch(batch));
     }
-    FENCELINE_RETURN_IF_ERROR(copier_->flush_batches());
+    return copier_->flush_batches();
+  }
+
+  Result<config::Generation> enter_generation(const GenerationPlan& plan) {
     if (const FormatLevel format = builder_.get_machine().get_format_version();
         format > wire::kBaseFormat) {
       FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({config::ActivateFormat{format}}));
     }
-    FENCELINE_RETURN_IF_ERROR(save_plan(*plan, site_, options_.operator_key, options_.save_record));
+    FENCELINE_RETURN_IF_ERROR(save_plan(plan, site_, options_.operator_key, options_.save_record));
     FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({memory::EnterGeneration{
-        plan->generation, plan->start.certified.checkpoint, plan->start.state}}));
-    return plan->generation.statement;
+        plan.generation, plan.start.certified.checkpoint, plan.start.state}}));
+    return plan.generation.statement;
   }
 
   LoadedCheckpoint read_checkpoint(uint64_t max_batch_count) override {
-    return mirrors_.read_checkpoint(max_batch_count);
+    LoadedCheckpoint mirrored = mirrors_.read_checkpoint(max_batch_count);
+    if (!snapshot_ ||
+        (mirrored.get_batch_count() > 0 && max_batch_count <= mirrors_.get_batch_count())) {
+      return mirrored;
+    }
+    Result<LoadedCheckpoint> stored =
+        snapshot_->read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost, max_batch_count);
+    return stored && stored->get_batch_count() <= max_batch_count &&
+                   stored->get_batch_count() > mirrored.get_batch_count()
+               ? std::move(*stored)
+               : std::move(mirrored);
   }
 
   Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
@@ -373,14 +418,30 @@ class Promotion final : private BatchSource {
     return {};
   }
 
+  // The mirrors are closer. The old nodes continue where those end or fail.
   Result<> visit_stored_batches(uint64_t first_batch, uint64_t end_batch,
                                 const BatchVisitor& visit) {
-    const uint64_t mirrored_end = snapshot_ ? std::clamp(mirrors_.get_batch_count(), first_batch,
-                                                         std::max(first_batch, end_batch))
-                                            : end_batch;
-    FENCELINE_RETURN_IF_ERROR(mirrors_.visit_batches(first_batch, mirrored_end, visit));
-    return snapshot_ ? snapshot_->visit_batches(mirrored_end, end_batch, visit) : Result<>();
+    if (!snapshot_) {
+      return mirrors_.visit_batches(first_batch, end_batch, visit);
+    }
+    Result<> visited;
+    const Result<> mirrored = mirrors_.visit_batches(
+        first_batch, std::min(end_batch, mirrors_.get_batch_count()), [&](ByteView batch) {
+          ++first_batch;
+          return visited = visit(batch);
+        });
+    FENCELINE_RETURN_IF_ERROR(visited);
+    const Result<> stored = snapshot_->visit_batches(first_batch, end_batch, visit);
+    return stored || mirrored ? stored
+                              : make_error(stored.error().code, "{}; {}", mirrored.error().message,
+                                           stored.error().message);
   }
+
+  // What the last check before the seal has found, and how many mirrors have answered it.
+  struct CheckedRanges {
+    std::vector<config::LostRange> absent_ranges;
+    size_t mirror_count = 0;
+  };
 
   const PromotionOptions& options_;
   const config::ClusterConfig& site_;
@@ -389,12 +450,18 @@ class Promotion final : private BatchSource {
   // Of the old site.
   Result<ClusterSnapshot> snapshot_;
   StandbyHistory mirrors_;
+  RetainedHistory retained_{options_, snapshot_, mirrors_, nodes_};
+  std::optional<CheckedRanges> checked_ranges_;
+  bool has_tried_seal_ = false;
+  // Or else stopped and fenced.
+  bool is_old_site_sealed_ = is_sealed_already();
   uint64_t number_ = 0;
   // The checkpoint that the nodes get. `builder_` and `copier_` have all later batches so far.
   LoadedCheckpoint base_;
   CheckpointBuilder builder_;
   std::optional<BatchCopier> copier_;
-  UnplannedHistory unplanned_{{options_, snapshot_, mirrors_, nodes_, builder_, std::bind_front(&Promotion::copy_batch, this)}};
+  UnplannedHistory unplanned_{{options_, snapshot_, mirrors_, nodes_, builder_,
+                               std::bind_front(&Promotion::copy_batch, this)}};
 };
 
 }  // namespace
@@ -403,7 +470,8 @@ Result<config::Generation> promote_standby(const PromotionOptions& options) {
   const config::ClusterConfig site = config::get_standby_config(options.config);
   SiteNodes nodes(site, options.open_link, options.run_tasks);
   FENCELINE_RETURN_IF_ERROR(nodes.require_majority());
-  const Result<std::optional<config::Generation>> earlier = complete_earlier_promotion(site, nodes);
+  const Result<std::optional<config::Generation>> earlier =
+      complete_earlier_promotion(site, options.log, nodes);
   FENCELINE_RETURN_IF_ERROR(earlier);
   if (const std::optional<config::Generation>& generation = *earlier) {
     return *generation;

@@ -76,7 +76,7 @@ Result<> SiteNodes::command_majority(const memory::OperatorRequest& request) {
   return require_majority();
 }
 
-Result<ClusterSnapshot> SiteNodes::take_snapshot(bool must_be_sealed) const {
+Result<ClusterSnapshot> SiteNodes::take_snapshot(bool must_be_sealed) {
   for (int attempt_count = 1;; ++attempt_count) {
     NodeSources sources = make_unopened_nodes(nodes_.size());
     run_tasks_(nodes_.size(), [&](size_t index) {
@@ -86,6 +86,9 @@ Result<ClusterSnapshot> SiteNodes::take_snapshot(bool must_be_sealed) const {
               .and_then([&](NodeSource node) {
                 return prepare_for_snapshot(std::move(node), must_be_sealed);
               });
+      if (!sources[index] && sources[index].error().code == ErrorCode::kTimeout) {
+        nodes_[index] = tl::make_unexpected(sources[index].error());
+      }
     });
     const bool can_change = !must_be_sealed && count_nodes(sources) > 0;
     Result<ClusterSnapshot> snapshot = ClusterSnapshot::create(config_, std::move(sources));

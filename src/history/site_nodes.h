@@ -41,8 +41,9 @@ class SiteNodes {
 
   // Reads the remaining nodes again. A sealed node counts with the permission table with which it
   // last voted, so the snapshot of a sealed majority is complete and ends at its recovery base.
-  // With `must_be_sealed`, it omits the other nodes, which can still change.
-  [[nodiscard]] Result<ClusterSnapshot> take_snapshot(bool must_be_sealed) const;
+  // With `must_be_sealed`, it omits the other nodes, which can still change. A node that times out
+  // takes no further part.
+  [[nodiscard]] Result<ClusterSnapshot> take_snapshot(bool must_be_sealed);
 
  private:
   [[nodiscard]] Result<NodeSource> open_node(size_t index) const;

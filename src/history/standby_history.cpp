@@ -54,6 +54,14 @@ std::vector<std::string> StandbyHistory::list_failures() const {
   return lines;
 }
 
+std::string StandbyHistory::describe_failures() const {
+  std::string text;
+  for (const std::string& line : list_failures()) {
+    text += "\n  " + line;
+  }
+  return text;
+}
+
 size_t StandbyHistory::count_mirrors() const { return mirrors_.size(); }
 
 config::SignedGeneration StandbyHistory::find_latest_generation() const {
@@ -75,12 +83,21 @@ uint64_t StandbyHistory::get_batch_count() const {
 }
 
 std::vector<config::LostRange> StandbyHistory::list_missing_ranges(
-    config::SurvivingOrigin end) const {
-  std::vector<memory::StoredRange> stored{{end, end}};
+    config::SurvivingOrigin end, std::vector<memory::StoredRange> stored) const {
+  std::erase_if(stored, [&](const memory::StoredRange& range) {
+    return range.begin.batch_count >= std::min(range.end.batch_count, end.batch_count);
+  });
+  stored.push_back({end, end});
   for (const auto& [id, mirror] : mirrors_) {
     const config::SharedPrefix shared =
         generation_.statement.get_shared_prefix(mirror.summary.generation.statement.number);
-    for (memory::StoredRange range : mirror.summary.ranges) {
+    std::vector<memory::StoredRange> ranges = mirror.summary.ranges;
+    // The mirror can hold the batches up to a checkpoint that it has yet to copy.
+    if (!ranges.empty() && ranges.back().end.batch_count < end.batch_count &&
+        end.batch_count <= mirror.summary.batch_count) {
+      ranges.back().end = end;
+    }
+    for (memory::StoredRange range : ranges) {
       if (range.end.batch_count > shared.batch_count) {
         range.end = {shared.batch_count, shared.last_slot};
       }

@@ -20,6 +20,8 @@ class StandbyHistory final : public BatchSource {
   void read_summaries();
   // One line for each mirror that has failed.
   [[nodiscard]] std::vector<std::string> list_failures() const;
+  // The same, with each line indented after a line break.
+  [[nodiscard]] std::string describe_failures() const;
   [[nodiscard]] size_t count_mirrors() const;
 
   // The latest generation of a mirror.
@@ -29,9 +31,9 @@ class StandbyHistory final : public BatchSource {
 
   // The end of the longest copy.
   [[nodiscard]] uint64_t get_batch_count() const;
-  // The batches before `end` that no mirror holds.
+  // The batches before the checkpoint `end` that neither a mirror nor `stored` holds.
   [[nodiscard]] std::vector<config::LostRange> list_missing_ranges(
-      config::SurvivingOrigin end) const;
+      config::SurvivingOrigin end, std::vector<memory::StoredRange> stored = {}) const;
 
   [[nodiscard]] LoadedCheckpoint read_checkpoint(uint64_t max_batch_count) override;
   [[nodiscard]] Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,

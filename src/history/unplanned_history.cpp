@@ -8,10 +8,10 @@ namespace fenceline::history {
 Result<> UnplannedHistory::copy_batches() {
   Result<ClusterSnapshot>& snapshot = context_.snapshot;
   // The other sources may hold what this fails to read.
-  std::ignore = snapshot ? snapshot->visit_batches(context_.builder.get_batch_count(),
-                                                   snapshot->get_decided_batch_count(),
-                                                   context_.copy_batch)
-                         : Result<>();
+  std::ignore =
+      snapshot ? snapshot->visit_batches(context_.builder.get_batch_count(),
+                                         snapshot->get_decided_batch_count(), context_.copy_batch)
+               : Result<>();
   FENCELINE_RETURN_IF_ERROR(context_.nodes.require_majority());
   std::ranges::for_each(context_.mirrors.list_failures(), context_.options.report_warning);
   first_tail_batch_ = context_.builder.get_batch_count();

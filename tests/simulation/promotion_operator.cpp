@@ -121,7 +121,8 @@ Result<config::Generation> PromotionOperator::promote_standby(bool is_old_site_s
        .open_link = [this](const config::ClusterConfig& site,
                            Principal server) { return open_link(site, server, 1s); },
        .save_record = save_record,
-       .fence_standby = std::bind_front(&PromotionOperator::fence_standby, this)});
+       .fence_standby = std::bind_front(&PromotionOperator::fence_standby, this),
+       .get_time = [this] { return simulation_.get_time(); }});
 }
 
 void PromotionOperator::resume_after_loss(const config::Generation& generation) {

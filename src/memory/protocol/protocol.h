@@ -495,7 +495,9 @@ struct VoteFromDisk {
 // operator, and serves nobody else until it enters generation `next_number` or a later one.
 struct SealGeneration {
   uint64_t next_number = 0;
-  FENCELINE_FIELDS(next_number)
+  // The generation in which the sender has seen the node. The node refuses in any other.
+  std::optional<uint64_t> expected_number;
+  FENCELINE_FIELDS(next_number, since<8>(expected_number))
 };
 
 // Installs a checkpoint of the kept history on a node that is sealed for `generation`.

@@ -35,6 +35,11 @@ void GenerationService::follow_peers() {
 
 Result<> GenerationService::seal_generation(const SealGeneration& command, bool is_from_operator) {
   GenerationState generation = context_.state.get_generation();
+  if (command.expected_number.value_or(generation.get_number()) != generation.get_number()) {
+    return make_error(ErrorCode::kHistoryChanged,
+                      "another command has meanwhile moved the node to history generation {}",
+                      generation.get_number());
+  }
   if (command.next_number <= generation.min_next_number) {
     return make_error(ErrorCode::kInvalidArgument,
                       "another command has sealed the node for generation {}",

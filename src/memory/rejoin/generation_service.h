@@ -9,8 +9,9 @@
 //
 // Invariants: a node votes only in a generation of its cluster file's membership. A sealed node
 // never votes in its generation again. It takes only the commands of the highest generation for
-// which it was sealed, so two concurrent commands cannot both get a majority. Thread: the memory
-// node's.
+// which it was sealed, so two concurrent commands cannot both get a majority. The operator's seal
+// ends only the generation that its command has read.
+// Thread: the memory node's.
 #pragma once
 
 #include "memory/node_context.h"

@@ -16,11 +16,10 @@ from link_proxy import LinkProxy, create_proxied_directory
 from promotion_support import SMALL_SITE, describe_result
 from restore_helpers import commit_orders
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 MIRROR_PORT_OFFSET = 170
 
-expect_failure()
 is_link_open, has_stalled = threading.Event(), threading.Event()
 is_link_open.set()
 
