@@ -24,7 +24,8 @@ if(NOT FENCELINE_SANITIZERS STREQUAL "thread")
   fenceline_add_test(simulation_test LABEL simulation SOURCES ${test_sources}
                      DEPENDS fenceline_simulation)
   fenceline_add_test(promotion_test LABEL simulation
-                     SOURCES standby/promotion_steps_test.cpp standby/promotion_test.cpp
+                     SOURCES standby/promotion_faults_test.cpp standby/promotion_steps_test.cpp
+                             standby/promotion_test.cpp
                      DEPENDS fenceline_simulation)
   fenceline_add_test(engine_simulation_test LABEL simulation
                      SOURCES engine/engine_copy.cpp engine/engine_scenarios_test.cpp

@@ -1,6 +1,7 @@
 // A preloaded library that kills the process just before its KILL_AT_CALL-th call, counted from 1,
 // that connects a socket, or that syncs, renames or removes a file. With PAUSE_AT_CALL it stops
-// the process instead.
+// the process instead. With KILL_AT_RENAME it kills the process just before it first renames a file
+// to a path that contains that text.
 #include <dlfcn.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <string>
 
 namespace {
@@ -48,6 +50,10 @@ int fsync(int descriptor) { return forward_call("fsync", descriptor); }
 int fdatasync(int descriptor) { return forward_call("fdatasync", descriptor); }
 
 int rename(const char* source, const char* target) noexcept {
+  if (const char* text = std::getenv("KILL_AT_RENAME");
+      text != nullptr && std::strstr(target, text) != nullptr) {
+    ::kill(::getpid(), SIGKILL);
+  }
   return forward_call("rename", source, target);
 }
 

@@ -6,7 +6,8 @@ disks are lost. With --control no promotion is started.
 """
 import shutil
 
-from cluster_harness import NODES, NULL, Cluster, run_checked
+from cluster_harness import NODES, Cluster, run_checked
+from interruption import kill_before_file
 from promotion_support import SMALL_SITE, describe_result
 from restore_helpers import commit_orders, erase_node, start_memory_nodes, wait_for_stored_slot
 from standby_site import StandbySite, wait_for_mirrored_slot
@@ -22,12 +23,9 @@ with Cluster() as cluster:
     for node in NODES:
         cluster.kill(*node)
     if not IS_CONTROL:
-        promotion = cluster.spawn(*west.get_promote_arguments("--old-site-is-stopped"), stdout=NULL)
-        log_directory = cluster.dir / "operator-log"
-        while promotion.poll() is None and not any(log_directory.glob("generation-*[0-9]")):
-            pass
-        promotion.kill()
-        promotion.wait()
+        # The report follows the generation.
+        arguments = west.get_promote_arguments("--old-site-is-stopped")
+        kill_before_file(cluster, "operator-log/report-", *arguments)
         log_paths = map(west.get_log_path, west.list_servers("memory"))
         if any("entered history" in path.read_text() for path in log_paths):
             fail_setup("the command was killed only after the Enter step")

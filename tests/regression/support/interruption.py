@@ -32,6 +32,14 @@ def interrupt_command(cluster: Cluster, call_number: int, *arguments: object) ->
     return exit_code != 0
 
 
+def kill_before_file(cluster: Cluster, path_part: str, *arguments: object) -> None:
+    """Kills the command just before it first writes a file whose path contains `path_part`."""
+    environment = {"LD_PRELOAD": get_program_path("interruption_shim"), "KILL_AT_RENAME": path_part}
+    exit_code, _, errors = cluster.run(*arguments, env=environment, timeout=90)
+    if exit_code != -signal.SIGKILL:
+        fail_test(f"{arguments} exited with {exit_code} before it wrote {path_part}: {errors}")
+
+
 def repeat_command(cluster: Cluster, call_number: int, *arguments: object) -> None:
     exit_code, _, errors = cluster.run(*arguments, timeout=90)
     if exit_code != 0:

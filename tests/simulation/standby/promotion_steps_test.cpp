@@ -1,8 +1,7 @@
 // The steps of `promote`, and the mirrors' copy of the log over a slow link.
 #include <gmock/gmock.h>
 
-#include "simulation/promises.h"
-#include "simulation/promotion_operator.h"
+#include "simulation/standby/sites.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -11,56 +10,7 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-// Unwinds promote_standby, which then has no further effect.
-struct Interruption : std::exception {};
-
-SimulationOptions make_options() {
-  SimulationOptions options;
-  options.standby = make_standby_options();
-  options.standby->mirror_count = 1;
-  return options;
-}
-
-// 5 + 5 nodes under load, and a standby of 3 + 3 nodes with one mirror.
-struct Sites {
-  explicit Sites(const SimulationOptions& options = make_options()) : simulation(options) {
-    FENCELINE_CHECK(simulation.wait_until_ready() && promoter.wait_for_mirrors());
-    simulation.start_load({.max_payload_bytes = 400});
-    simulation.run_for(200ms);
-  }
-
-  // Returns false if the command was killed before frame `frame_index`.
-  bool promote_until(uint64_t frame_index) {
-    promoter.set_frame_hook([frame_index]() mutable {
-      if (frame_index-- == 0) {
-        throw Interruption();
-      }
-    });
-    bool has_finished = true;
-    try {
-      EXPECT_TRUE(promoter.promote_standby(false));
-    } catch (const Interruption&) {
-      has_finished = false;
-    }
-    promoter.set_frame_hook([] {});
-    return has_finished;
-  }
-
-  void expect_promotion_without_loss() {
-    const Result<config::Generation> generation = promoter.promote_standby(false);
-    ASSERT_TRUE(generation) << generation.error().message;
-    simulation.end_outage();
-    EXPECT_THAT(check_promises(simulation), IsEmpty());
-    const ProcessGroup nodes = simulation.get_standby_memory_nodes();
-    EXPECT_TRUE(
-        simulation.wait_until([&] { return sum_metric(nodes, "healthy") == nodes.size(); }));
-  }
-
-  Simulation simulation;
-  PromotionOperator promoter{simulation};
-};
-
-uint64_t count_frames(const SimulationOptions& options = make_options()) {
+uint64_t count_frames(const SimulationOptions& options = make_one_mirror_options()) {
   Sites sites(options);
   uint64_t frame_count = 0;
   sites.promoter.set_frame_hook([&] { ++frame_count; });
@@ -102,13 +52,13 @@ void expect_lineage_after_interruptions(const SimulationOptions& options,
 }
 
 TEST(PromotionSteps, RepetitionAfterTheSigningKeepsTheLineageWithoutACheckpoint) {
-  SimulationOptions options = make_options();
+  SimulationOptions options = make_one_mirror_options();
   options.cluster.tuning = {};
   expect_lineage_after_interruptions(options, 1);
 }
 
 TEST(PromotionSteps, InterruptedRepetitionAfterTheSigningKeepsTheLineage) {
-  expect_lineage_after_interruptions(make_options(), 2);
+  expect_lineage_after_interruptions(make_one_mirror_options(), 2);
 }
 
 TEST(PromotionSteps, PlannedPromotionKeepsWhatOnlyTheRecoveryBaseHolds) {
@@ -168,7 +118,7 @@ TEST(PromotionSteps, EmptyNodesAreNoPartOfTheOldSitesMajority) {
 }
 
 TEST(PromotionSteps, DistantMirrorCatchesUpAndReceivesEachBatchOnce) {
-  SimulationOptions options = make_options();
+  SimulationOptions options = make_one_mirror_options();
   options.cluster.tuning = {};
   Sites sites(options);
   Simulation& simulation = sites.simulation;

@@ -97,6 +97,18 @@ TEST_F(SuccessorTest, LossAfterAPlannedPromotionSharesTheSlotsOfTheWholeLineage)
   EXPECT_EQ(restored.get_shared_prefix(0).last_slot, 100);
 }
 
+TEST_F(SuccessorTest, GenerationThatALosslessPromotionReplacedSharesItsLineage) {
+  constexpr uint64_t kAbandoned = kGenerationsPerMembership + kMinGenerationNumber;
+  Generation promoted = make_generation(second, kAbandoned + 2, 0);
+  promoted.shared_prefixes = {{0, 10, 100}, {kAbandoned, 5, 50}};
+  EXPECT_EQ(promoted.get_lineage_prefix(kAbandoned).last_slot, 50);
+  mark_lossless(promoted, Generation{});
+  EXPECT_EQ(promoted.get_lineage_prefix(kAbandoned).last_slot, UINT64_MAX);
+  EXPECT_EQ(promoted.get_shared_prefix(kAbandoned).last_slot, 50);
+  // The promotion has proven nothing about a generation that its operator did not know.
+  EXPECT_EQ(promoted.get_lineage_prefix(kAbandoned + 1).last_slot, 0);
+}
+
 TEST_F(SuccessorTest, SignatureCoversTheFormerMemberships) {
   const std::string text = absl::StrReplaceAll(
       format_config(second), {{"max_byzantine_replicas = 1", "max_byzantine_replicas = 0"}});
