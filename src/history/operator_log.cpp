@@ -15,10 +15,26 @@ constexpr FormatLevel kFirstFormat = 2;
 // A file's extension names its format.
 std::string get_extension(FormatLevel format) { return fmt::format(".v{}", format); }
 
+// A release skips files of an unknown extension. One that lacks `format` must not repeat its
+// activation, because the operator goes back to it with a backup from before that.
+std::string get_activation_extension(FormatLevel format) {
+  return fmt::format(".activation-{}", format);
+}
+
+const config::ActivateFormat* find_activation(const OperatorRecord& record) {
+  const auto* change = std::get_if<config::SignedRegistryChange>(&record);
+  return change == nullptr ? nullptr
+                           : std::get_if<config::ActivateFormat>(&change->statement.action);
+}
+
+// The format of the record in `path`, or nullopt if this release skips the file.
 std::optional<FormatLevel> parse_format(const std::filesystem::path& path) {
   for (FormatLevel format = kFirstFormat; format < UINT8_MAX; ++format) {
     if (path.extension() == get_extension(format)) {
       return format;
+    }
+    if (format <= wire::kCurrentFormat && path.extension() == get_activation_extension(format)) {
+      return config::ActivateFormat::kFirstFormat;
     }
   }
   return std::nullopt;
@@ -109,11 +125,16 @@ Result<> save_operator_record(const std::filesystem::path& cluster_directory,
     ++format;
   }
   std::filesystem::path path = cluster_directory / kDirectoryName / std::visit(get_stem, record);
-  FENCELINE_RETURN_IF_ERROR(write_file(path.replace_extension(get_extension(format)),
+  const config::ActivateFormat* activation = find_activation(record);
+  const std::string extension =
+      activation == nullptr ? get_extension(format) : get_activation_extension(activation->format);
+  FENCELINE_RETURN_IF_ERROR(write_file(path.replace_extension(extension),
                                        to_string_view(encode_record(format)), FileAccess::kPublic));
   for (FormatLevel other = kFirstFormat; other <= wire::kCurrentFormat; ++other) {
-    if (other != format) {
-      ::unlink(path.replace_extension(get_extension(other)).c_str());
+    for (const std::string& replaced : {get_extension(other), get_activation_extension(other)}) {
+      if (replaced != extension) {
+        ::unlink(path.replace_extension(replaced).c_str());
+      }
     }
   }
   return {};
