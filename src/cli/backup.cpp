@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "cli/source_options.h"
 #include "cli/write_text.h"
+#include "history/wall_time_text.h"
 
 namespace fenceline::cli {
 namespace {
@@ -18,6 +19,10 @@ Result<> run_backup(const history::BackupOptions& options) {
   }
   write_output(fmt::format("wrote the history from slot {} on to {}\n", summary->first_slot,
                            options.output_directory.string()));
+  if (options.source.is_offline) {
+    write_output(fmt::format("it ends with slot {}, at {}\n", summary->last_slot,
+                             history::format_wall_time(summary->last_time)));
+  }
   return flush_output();
 }
 

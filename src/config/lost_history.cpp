@@ -34,6 +34,11 @@ const LostRange* LostHistory::find_range(uint64_t batch) const {
   return range == ranges_.end() ? nullptr : &*range;
 }
 
+const LostRange* LostHistory::find_accepted_gap(uint64_t batch) const {
+  const LostRange* range = find_range(batch);
+  return range != nullptr && range->begin.batch_count > 0 ? range : nullptr;
+}
+
 uint64_t LostHistory::find_surviving_batch(uint64_t batch) const {
   const LostRange* range = find_range(batch);
   return range == nullptr ? batch : range->end.batch_count;

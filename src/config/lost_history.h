@@ -1,5 +1,5 @@
 // The ranges of batches that no disk held when a generation started. Everything between them is
-// mirrored, served, verified and backed up.
+// mirrored, served, verified and backed up. An archive can still hold a range.
 //
 // Invariants: the ranges ascend and do not touch. Each ends at a checkpoint, but can begin between
 // two.
@@ -24,6 +24,9 @@ class LostHistory {
   [[nodiscard]] const std::vector<LostRange>& get_ranges() const { return ranges_; }
   // The range that contains `batch`, or null.
   [[nodiscard]] const LostRange* find_range(uint64_t batch) const;
+  // The same if the operator has accepted that range as a gap in the history. A range from batch 0
+  // is none: it also covers what retention had removed, or `restore --from` had omitted.
+  [[nodiscard]] const LostRange* find_accepted_gap(uint64_t batch) const;
   // The first batch from `batch` on that survived.
   [[nodiscard]] uint64_t find_surviving_batch(uint64_t batch) const;
   // The first batch from `batch` on that is lost, or UINT64_MAX.

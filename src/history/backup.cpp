@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "history/backup_writer.h"
 #include "history/history_start.h"
+#include "history/state_replay.h"
 #include "storage/posix_directory.h"
 
 namespace fenceline::history {
@@ -43,7 +44,7 @@ Result<> copy_trimmed_history(ClusterSnapshot& snapshot, uint64_t required_batch
     Result<> copied =
         snapshot.visit_batches(writer.get_batch_count(), next->get_batch_count(),
                                [&](ByteView batch) { return writer.write_batch(batch); });
-    if (const config::LostRange* lost = lost_history.find_range(writer.get_batch_count());
+    if (const config::LostRange* lost = lost_history.find_accepted_gap(writer.get_batch_count());
         !copied && !writer.has_failed() && lost != nullptr) {
       FENCELINE_RETURN_IF_ERROR(
           read_range_end(snapshot, *lost).and_then([&](const LoadedCheckpoint& end) {
@@ -149,6 +150,48 @@ tl::unexpected<Error> make_incomplete_error(const ClusterSnapshot& snapshot) {
       failures);
 }
 
+// Fails if a running node shows that the data directories of `offline` are old copies.
+Result<> check_copies_current(const ClusterSnapshot& offline, const SourceOptions& options) {
+  // An offline backup needs no key, and then has nobody to ask.
+  auto sources = open_running_sources(offline.get_config(), options);
+  if (!sources || std::ranges::none_of(*sources, &Result<NodeSource>::has_value)) {
+    return {};
+  }
+  const auto running = ClusterSnapshot::create(offline.get_config(), std::move(*sources));
+  FENCELINE_RETURN_IF_ERROR(running);
+  const uint64_t generation = running->get_generation().statement.number;
+  const uint64_t copied_generation = offline.get_generation().statement.number;
+  if (std::tuple(generation, running->get_decided_batch_count()) <=
+      std::tuple(copied_generation, offline.get_preserved_batch_count())) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "no backup was written, because the data directories here are old copies: they "
+      "hold {} batches of generation {}, and the running memory nodes {} of generation "
+      "{}. Omit --offline, or accept such a backup with --allow-incomplete",
+      offline.get_preserved_batch_count(), copied_generation, running->get_decided_batch_count(),
+      generation);
+}
+
+Result<BackupSummary> add_history_end(ClusterSnapshot& snapshot, const BackupWriter& writer,
+                                      BackupSummary summary) {
+  StateReplay replay(snapshot.get_config());
+  FENCELINE_RETURN_IF_ERROR(
+      snapshot
+          .read_checkpoint(CheckpointSelector::kBatchCountAtMost,
+                           writer.get_checkpoint().batch_count)
+          .and_then([&](const LoadedCheckpoint& last) { return replay.restore_checkpoint(last); }));
+  FENCELINE_RETURN_IF_ERROR(
+      snapshot.visit_batches(replay.get_batch_count(), summary.batch_count, [&](ByteView batch) {
+        replay.apply_batch(batch);
+        return Result<>();
+      }));
+  summary.last_slot = replay.get_state().get_last_slot();
+  summary.last_time = replay.get_state().get_timestamp();
+  return summary;
+}
+
 // Whether a retention rule, and not --from, makes the history start at `origin`.
 bool is_expired_before(ClusterSnapshot& snapshot, const LoadedCheckpoint& origin) {
   const uint64_t last_slot = origin.certified.checkpoint.seek_key;
@@ -170,10 +213,12 @@ Result<BackupSummary> write_backup(const BackupOptions& options, archive::Object
   snapshot->remove_undecided_tail();
   const uint64_t required_batch_count = snapshot->get_preserved_batch_count();
   const uint64_t generation = snapshot->get_generation().statement.number;
-  const bool is_complete = snapshot->is_complete();
-  if (!is_complete && !options.can_be_incomplete) {
-    return make_incomplete_error(*snapshot);
+  Result<> completeness =
+      options.source.is_offline ? check_copies_current(*snapshot, options.source) : Result<>();
+  if (completeness && !snapshot->is_complete()) {
+    completeness = make_incomplete_error(*snapshot);
   }
+  FENCELINE_RETURN_IF_ERROR(options.can_be_incomplete ? Result<>() : completeness);
   const Result<LoadedCheckpoint> origin = find_history_start(*snapshot, from_slot);
   FENCELINE_RETURN_IF_ERROR(origin);
   if (from_slot == 0 && origin->get_batch_count() > required_batch_count) {
@@ -203,8 +248,9 @@ Result<BackupSummary> write_backup(const BackupOptions& options, archive::Object
             : make_incomplete_error(*snapshot);
     stalled_pass_count = writer.get_batch_count() > first_batch ? 0 : stalled_pass_count + 1;
     if (batch_count) {
-      return BackupSummary{origin->get_next_slot(), *batch_count,
-                           is_complete && has_required_batches, lost_ranges};
+      const BackupSummary summary{origin->get_next_slot(), *batch_count,
+                                  completeness && has_required_batches, lost_ranges};
+      return options.source.is_offline ? add_history_end(*snapshot, writer, summary) : summary;
     }
     if (writer.has_failed() || batch_count.error().code == ErrorCode::kOutOfRetention ||
         stalled_pass_count == kMaxStalledPassCount) {

@@ -16,6 +16,9 @@ struct BackupSummary {
   bool is_complete = false;
   // Those after the backup's first checkpoint.
   std::vector<config::LostRange> lost_ranges;
+  // Only for an offline source, which can be an old copy: where its history ends.
+  uint64_t last_slot = 0;
+  WallTime last_time;
 };
 
 struct BackupOptions {

@@ -48,9 +48,8 @@ Result<NodeSource> open_offline_source(const config::ClusterConfig& config, Memo
   });
 }
 
-Result<NodeSource> open_source(const config::ClusterConfig& config, MemoryNodeId id,
-                               const std::filesystem::path& directory,
-                               const crypto::PrivateKey& key) {
+Result<NodeSource> open_remote_source(const config::ClusterConfig& config, MemoryNodeId id,
+                                      const crypto::PrivateKey& key) {
   Result<NodeSource> remote =
       open_remote_link(config, id, key).and_then([](std::unique_ptr<NodeLink> link) {
         return read_source({NodeReader(std::move(link))});
@@ -61,6 +60,15 @@ Result<NodeSource> open_source(const config::ClusterConfig& config, MemoryNodeId
     // Unlike the operator's view, this table shows an unconfirmed store as waiting.
     const Result<memory::PermissionTable> table = remote->reader.read_table();
     remote->may_be_outdated = !table || table->voting_state == memory::VotingState::kWaiting;
+  }
+  return remote;
+}
+
+Result<NodeSource> open_source(const config::ClusterConfig& config, MemoryNodeId id,
+                               const std::filesystem::path& directory,
+                               const crypto::PrivateKey& key) {
+  Result<NodeSource> remote = open_remote_source(config, id, key);
+  if (remote) {
     return remote;
   }
   Result<NodeSource> offline = open_offline_source(config, id, directory);
@@ -94,6 +102,31 @@ void reject_replaced_nodes(const config::ClusterConfig& config,
   }
 }
 
+Result<crypto::PrivateKey> load_reader_key(const SourceOptions& options) {
+  // A sealed node serves only the operator.
+  return config::load_key(options.cluster_directory, kOperatorPrincipal)
+      .or_else([&](const Error& /*error*/) {
+        return config::load_subscriber_keys(options.cluster_directory, options.subscriber_name)
+            .map([](const config::StreamKeyRing& keys) { return keys.get_own_key(); });
+      });
+}
+
+std::vector<Result<NodeSource>> open_in_parallel(
+    const config::ClusterConfig& config,
+    const std::function<Result<NodeSource>(MemoryNodeId)>& open_node) {
+  std::vector<std::future<Result<NodeSource>>> pending(config.get_memory_node_count());
+  for (uint32_t id = 0; id < pending.size(); ++id) {
+    pending[id] = std::async(std::launch::async, open_node, MemoryNodeId{id});
+  }
+  std::vector<Result<NodeSource>> sources;
+  sources.reserve(pending.size());
+  for (auto& source : pending) {
+    sources.push_back(source.get());
+  }
+  reject_replaced_nodes(config, sources);
+  return sources;
+}
+
 }  // namespace
 
 uint64_t read_last_expired_slot(NodeReader& reader, const config::Generation& generation) {
@@ -104,30 +137,24 @@ uint64_t read_last_expired_slot(NodeReader& reader, const config::Generation& ge
 
 Result<std::vector<Result<NodeSource>>> open_node_sources(const config::ClusterConfig& config,
                                                           const SourceOptions& options) {
-  const std::filesystem::path& directory = options.cluster_directory;
-  // A sealed node serves only the operator.
-  Result<crypto::PrivateKey> key = config::load_key(directory, kOperatorPrincipal);
-  if (!key && !options.is_offline) {
-    key = config::load_subscriber_keys(directory, options.subscriber_name)
-              .map([](const config::StreamKeyRing& keys) { return keys.get_own_key(); });
-    FENCELINE_RETURN_IF_ERROR(key);
+  const std::filesystem::path directory =
+      config::find_server_directory(options.cluster_directory, config.site);
+  if (options.is_offline) {
+    return open_in_parallel(
+        config, [&](MemoryNodeId id) { return open_offline_source(config, id, directory); });
   }
-  const std::filesystem::path server_directory =
-      config::find_server_directory(directory, config.site);
-  std::vector<std::future<Result<NodeSource>>> pending(config.get_memory_node_count());
-  for (uint32_t id = 0; id < pending.size(); ++id) {
-    pending[id] = std::async(std::launch::async, [&, id] {
-      return options.is_offline ? open_offline_source(config, {id}, server_directory)
-                                : open_source(config, {id}, server_directory, *key);
-    });
-  }
-  std::vector<Result<NodeSource>> sources;
-  sources.reserve(pending.size());
-  for (auto& source : pending) {
-    sources.push_back(source.get());
-  }
-  reject_replaced_nodes(config, sources);
-  return sources;
+  return load_reader_key(options).map([&](const crypto::PrivateKey& key) {
+    return open_in_parallel(
+        config, [&](MemoryNodeId id) { return open_source(config, id, directory, key); });
+  });
+}
+
+Result<std::vector<Result<NodeSource>>> open_running_sources(const config::ClusterConfig& config,
+                                                             const SourceOptions& options) {
+  return load_reader_key(options).map([&](const crypto::PrivateKey& key) {
+    return open_in_parallel(config,
+                            [&](MemoryNodeId id) { return open_remote_source(config, id, key); });
+  });
 }
 
 }  // namespace fenceline::history

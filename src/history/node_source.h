@@ -9,7 +9,7 @@ namespace fenceline::history {
 
 struct SourceOptions {
   std::filesystem::path cluster_directory;
-  // Reads only data directories and contacts no node.
+  // Reads the history only from data directories.
   bool is_offline = false;
   // Selects the key file that decrypts orders, and that connects without the operator's key.
   std::string subscriber_name;
@@ -37,6 +37,9 @@ struct NodeSource {
 
 // Returns each memory node's source, or the reason that it has none.
 [[nodiscard]] Result<std::vector<Result<NodeSource>>> open_node_sources(
+    const config::ClusterConfig& config, const SourceOptions& options);
+// The same with only the nodes that answer over the network, whatever `options.is_offline` says.
+[[nodiscard]] Result<std::vector<Result<NodeSource>>> open_running_sources(
     const config::ClusterConfig& config, const SourceOptions& options);
 
 }  // namespace fenceline::history
