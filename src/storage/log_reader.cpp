@@ -6,6 +6,30 @@
 
 namespace fenceline::storage {
 
+void LogReader::check_replayed_records(Position begin, Position end,
+                                       std::function<void(Result<>)> callback) {
+  const Manifest& manifest = manifest_.get_durable();
+  begin = std::max(begin, manifest.replay_position);
+  for (const LogGap& gap : manifest.gaps) {
+    begin = gap.begin <= begin ? std::max(begin, gap.end) : begin;
+  }
+  if (begin >= end) {
+    callback({});
+    return;
+  }
+  // A read that starts before a gap ends there, since it would take the gap for damage.
+  const auto next_gap = std::ranges::upper_bound(manifest.gaps, begin, {}, &LogGap::begin);
+  const Position read_end = next_gap == manifest.gaps.end() ? end : std::min(end, next_gap->begin);
+  auto on_run = [this, begin, end, callback = std::move(callback)](const Result<RecordRun>& run) {
+    if (run || begin < manifest_.get_durable().replay_position) {
+      check_replayed_records(run ? run->next_position : begin, end, callback);
+    } else {
+      callback(tl::make_unexpected(run.error()));
+    }
+  };
+  enqueue_read({begin, read_end, kCheckReadBytes, std::move(on_run)});
+}
+
 void LogReader::poll(Position durable_position) {
   durable_position_ = durable_position;
   for (auto request = waiting_.begin(); request != waiting_.end();) {

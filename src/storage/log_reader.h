@@ -27,12 +27,16 @@ class LogReader {
 
   // The read starts in the first poll whose `durable_position` has reached request.end.
   void enqueue_read(Request request) { waiting_.push_back(std::move(request)); }
+  // As Store::check_replayed_records, for those in [begin, end).
+  void check_replayed_records(Position begin, Position end, std::function<void(Result<>)> callback);
   void poll(Position durable_position);
   TimePoint poll_probe(TimePoint now);
   [[nodiscard]] const RetryState& get_retry_state() const { return probe_retry_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
+  static constexpr size_t kCheckReadBytes = 256 * kKiB;
+
   [[nodiscard]] const LogLayout& get_layout() const { return manifest_.get_durable().layout; }
   void submit_read(Request request, size_t size);
   void submit_probe();

@@ -142,6 +142,11 @@ class SegmentStore final : public Store {
     reader_.poll(writer_.get_readable_position());
   }
 
+  void check_replayed_records(std::function<void(Result<>)> callback) override {
+    reader_.check_replayed_records(0, get_durable_position(), std::move(callback));
+    reader_.poll(writer_.get_readable_position());
+  }
+
   void find_next_record(Position position, Position end, PositionCallback callback) override {
     search_next_record(disk_, manifest_.get_durable().layout, {position, end}, std::move(callback));
   }

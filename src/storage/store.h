@@ -165,6 +165,8 @@ class Store {
   // Finds where a read can continue after it failed at `position`. The result is above `position`,
   // and at or past `end` if no record is found.
   virtual void find_next_record(Position position, Position end, PositionCallback callback) = 0;
+  // Reads the durable records that the next open_store would replay, and fails as `read` does.
+  virtual void check_replayed_records(std::function<void(Result<>)> callback) = 0;
   // Releases the segments that lie wholly below both `position` and the saved replay position.
   virtual void remove_before(Position position) = 0;
 
