@@ -25,10 +25,9 @@ Result<> check_generation_ended(ObjectStore& store, uint64_t earlier_number,
   return {};
 }
 
-}  // namespace
-
-Result<std::vector<uint64_t>> list_generations(ObjectStore& store) {
-  const auto entries = store.list_directory(std::string(kGenerationsDirectory));
+// The generations that have an entry in `directory`, in ascending order.
+Result<std::vector<uint64_t>> list_numbers(ObjectStore& store, std::string_view directory) {
+  const auto entries = store.list_directory(std::string(directory));
   FENCELINE_RETURN_IF_ERROR(entries);
   std::vector<uint64_t> numbers;
   for (const std::string& entry : *entries) {
@@ -38,6 +37,32 @@ Result<std::vector<uint64_t>> list_generations(ObjectStore& store) {
   }
   std::ranges::sort(numbers);
   return numbers;
+}
+
+// Those of `names`, which ascend by batch number, whose range overlaps that of another one.
+template <typename Name>
+std::vector<Name> select_overlapping(const std::vector<Name>& names,
+                                     const std::function<uint64_t(const Name&)>& get_end) {
+  std::vector<Name> overlapping;
+  uint64_t covered_end = 0;
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    if (name->get_batch_number() < covered_end ||
+        (name + 1 != names.end() && name[1].get_batch_number() < get_end(*name))) {
+      overlapping.push_back(*name);
+    }
+    covered_end = std::max(covered_end, get_end(*name));
+  }
+  return overlapping;
+}
+
+}  // namespace
+
+Result<std::vector<uint64_t>> list_generations(ObjectStore& store) {
+  return list_numbers(store, kGenerationsDirectory);
+}
+
+Result<std::vector<uint64_t>> list_histories(ObjectStore& store) {
+  return list_numbers(store, kHistoryDirectory);
 }
 
 Result<GenerationObject> read_generation(ObjectStore& store, const config::ClusterId& cluster_id,
@@ -54,42 +79,55 @@ Result<GenerationObject> read_generation(ObjectStore& store, const config::Clust
   return object;
 }
 
+Result<> check_store_cluster(ObjectStore& store, const config::ClusterId& cluster_id) {
+  const Result<std::vector<uint64_t>> numbers = list_generations(store);
+  FENCELINE_RETURN_IF_ERROR(numbers);
+  if (!numbers->empty()) {
+    FENCELINE_RETURN_IF_ERROR(read_generation(store, cluster_id, numbers->back()));
+  }
+  return {};
+}
+
+Result<GenerationObject> read_signed_generation(ObjectStore& store,
+                                                const config::ClusterConfig& config,
+                                                uint64_t number) {
+  Result<GenerationObject> object = read_generation(store, config.id, number);
+  FENCELINE_RETURN_IF_ERROR(object);
+  if (object->generation.statement.number != number ||
+      (number != 0 && !object->generation.is_authentic(config))) {
+    return make_object_error(store, get_generation_name(number), "lacks the operator's signature");
+  }
+  return object;
+}
+
 Result<ArchiveReader> ArchiveReader::open(ObjectStore& store, const config::ClusterConfig& config,
                                           std::optional<uint64_t> generation) {
-  std::optional<uint64_t> earlier_generation;
-  if (!generation) {
-    // A mirror writes a generation's object before its history, so the latest history has one.
-    const auto histories = store.list_directory(std::string(kHistoryDirectory));
-    FENCELINE_RETURN_IF_ERROR(histories);
-    const Result<std::vector<uint64_t>> numbers = list_generations(store);
-    FENCELINE_RETURN_IF_ERROR(numbers);
-    if (numbers->empty()) {
-      return make_error(
-          ErrorCode::kNotFound, "{} {}; name an archive, or a backup that succeeded",
-          store.get_location(),
-          histories->empty()
-              ? "holds no archive"
-              : "is an unfinished backup, or its objects under generations/ are missing");
-    }
-    generation = numbers->back();
-    if (numbers->size() > 1) {
-      earlier_generation = numbers->end()[-2];
-    }
-    for (const std::string& entry : *histories) {
-      generation = std::max(*generation, parse_generation_name(entry).value_or(0));
-    }
+  // A mirror writes a generation's object before its history, so the latest history has one.
+  const Result<std::vector<uint64_t>> histories = list_histories(store);
+  FENCELINE_RETURN_IF_ERROR(histories);
+  const Result<std::vector<uint64_t>> numbers = list_generations(store);
+  FENCELINE_RETURN_IF_ERROR(numbers);
+  if (!generation && numbers->empty()) {
+    return make_error(ErrorCode::kNotFound, "{} {}", store.get_location(),
+                      histories->empty()
+                          ? "holds no archive; name an archive, or a backup that succeeded"
+                          : "is an unfinished backup, or its objects under generations/ are "
+                            "missing; name a backup that succeeded, or pass --generation 0 for an "
+                            "archive of that generation");
   }
-  const Result<GenerationObject> object = read_generation(store, config.id, *generation);
+  const uint64_t number =
+      generation ? *generation
+                 : std::max(numbers->back(), histories->empty() ? 0 : histories->back());
+  const bool is_implied = generation == 0 && !std::ranges::binary_search(*numbers, 0);
+  const Result<GenerationObject> object =
+      is_implied ? GenerationObject{config.id} : read_signed_generation(store, config, number);
   FENCELINE_RETURN_IF_ERROR(object);
-  if (object->generation.statement.number != *generation ||
-      (*generation != 0 && !object->generation.is_authentic(config))) {
-    return make_object_error(store, get_generation_name(*generation),
-                             "lacks the operator's signature");
-  }
   FENCELINE_RETURN_IF_ERROR(config::validate_membership(config, object->generation.statement));
-  Result<ArchiveReader> reader = open_history(store, *object);
-  if (reader && earlier_generation) {
-    FENCELINE_RETURN_IF_ERROR(check_generation_ended(store, *earlier_generation, *reader));
+  ArchiveReader reader(store, *object);
+  FENCELINE_RETURN_IF_ERROR(reader.add_later_generations(config, *histories));
+  FENCELINE_RETURN_IF_ERROR(reader.find_history_end());
+  if (!generation && numbers->size() > 1) {
+    FENCELINE_RETURN_IF_ERROR(check_generation_ended(store, numbers->end()[-2], reader));
   }
   return reader;
 }
@@ -97,25 +135,44 @@ Result<ArchiveReader> ArchiveReader::open(ObjectStore& store, const config::Clus
 Result<ArchiveReader> ArchiveReader::open_history(ObjectStore& store,
                                                   const GenerationObject& generation) {
   ArchiveReader reader(store, generation);
+  FENCELINE_RETURN_IF_ERROR(reader.find_history_end());
+  return reader;
+}
+
+Result<> ArchiveReader::add_later_generations(const config::ClusterConfig& config,
+                                              const std::vector<uint64_t>& numbers) {
+  const uint64_t own_number = generation_.generation.statement.number;
+  for (const uint64_t number : numbers) {
+    if (number > own_number) {
+      const Result<GenerationObject> later = read_signed_generation(store_, config, number);
+      FENCELINE_RETURN_IF_ERROR(later);
+      catalog_.add_generation(
+          number, later->generation.statement.get_shared_prefix(own_number).batch_count);
+    }
+  }
+  return {};
+}
+
+Result<> ArchiveReader::find_history_end() {
   // A checkpoint is written after its batches, so it is listed before them.
-  Catalog::Match<CheckpointName> last = reader.catalog_.find_last_checkpoint(kMaxBatchCount);
+  Catalog::Match<CheckpointName> last = catalog_.find_last_checkpoint(kMaxBatchCount);
   FENCELINE_RETURN_IF_ERROR(last);
-  const Result<uint64_t> end_batch = reader.catalog_.find_end_batch();
+  const Result<uint64_t> end_batch = catalog_.find_end_batch();
   FENCELINE_RETURN_IF_ERROR(end_batch);
-  reader.catalog_.clear_cache();
-  if (const std::optional<BackupManifest>& backup = generation.backup) {
-    reader.batch_count_ = backup->decided_batch_count;
+  catalog_.clear_cache();
+  if (const std::optional<BackupManifest>& backup = generation_.backup) {
+    batch_count_ = backup->decided_batch_count;
     if (!*last || (*last)->is_before(backup->last_checkpoint)) {
       *last = backup->last_checkpoint;
     }
   }
   if (!*last) {
     return make_error(ErrorCode::kNotFound, "{} holds no checkpoint of generation {}",
-                      store.get_location(), generation.generation.statement.number);
+                      store_.get_location(), generation_.generation.statement.number);
   }
-  reader.last_checkpoint_ = **last;
-  reader.batch_count_ = std::max({reader.batch_count_, *end_batch, (*last)->batch_count});
-  return reader;
+  last_checkpoint_ = **last;
+  batch_count_ = std::max({batch_count_, *end_batch, (*last)->batch_count});
+  return {};
 }
 
 Catalog::Match<CheckpointName> ArchiveReader::find_first_checkpoint(uint64_t min_batch_count,
@@ -155,20 +212,35 @@ Result<CheckpointObject> ArchiveReader::read_checkpoint(const CheckpointName& na
 }
 
 Result<> ArchiveReader::check_previous_checkpoint(const CheckpointObject& checkpoint) {
-  const Result<bool> is_present =
-      checkpoint.previous ? catalog_.has_checkpoint(*checkpoint.previous) : true;
-  FENCELINE_RETURN_IF_ERROR(is_present);
-  if (!*is_present) {
+  if (!checkpoint.previous) {
+    return {};
+  }
+  // A repair can have stored it under another generation.
+  const auto copies = catalog_.list_equal_checkpoints(*checkpoint.previous);
+  FENCELINE_RETURN_IF_ERROR(copies);
+  const CheckpointName own = CheckpointName::create(0, checkpoint.certified.checkpoint);
+  if (std::ranges::none_of(*copies, [&](const auto& copy) { return copy.is_before(own); })) {
     return make_object_error(store_, to_string(*checkpoint.previous), "is missing");
   }
   return {};
 }
 
-Result<bool> ArchiveReader::is_lost_batch(uint64_t batch) {
-  if (config::LostHistory(generation_.generation.statement).find_range(batch) == nullptr) {
-    return false;
+Result<std::vector<Error>> ArchiveReader::check_overlapping_objects(uint64_t batch) {
+  const auto segments = catalog_.list_names<SegmentName>(batch);
+  FENCELINE_RETURN_IF_ERROR(segments);
+  const auto checkpoints = catalog_.list_names<CheckpointName>(batch);
+  FENCELINE_RETURN_IF_ERROR(checkpoints);
+  std::vector<Error> errors;
+  const auto record_error = [&](const Error& error) { errors.push_back(error); };
+  for (const SegmentName& name : select_overlapping<SegmentName>(
+           *segments, std::bind_front(&Catalog::get_usable_end, &catalog_))) {
+    load_segment(name).or_else(record_error);
   }
-  return catalog_.list_segments(batch).map([](const auto& segments) { return segments.empty(); });
+  for (const CheckpointName& name : select_overlapping<CheckpointName>(
+           *checkpoints, [](const CheckpointName& other) { return other.batch_count + 1; })) {
+    read_checkpoint(name).or_else(record_error);
+  }
+  return errors;
 }
 
 Result<ByteView> ArchiveReader::read_batch(Position& position) {

@@ -13,15 +13,23 @@ namespace fenceline::archive {
 
 // The generations that `store` holds, in ascending order.
 [[nodiscard]] Result<std::vector<uint64_t>> list_generations(ObjectStore& store);
+// The same for those that have a directory under history/.
+[[nodiscard]] Result<std::vector<uint64_t>> list_histories(ObjectStore& store);
 // Fails if the object belongs to another cluster.
 [[nodiscard]] Result<GenerationObject> read_generation(ObjectStore& store,
                                                        const config::ClusterId& cluster_id,
                                                        uint64_t number);
+// Also fails unless the operator has signed the generation.
+[[nodiscard]] Result<GenerationObject> read_signed_generation(ObjectStore& store,
+                                                              const config::ClusterConfig& config,
+                                                              uint64_t number);
+// Fails with kInvalidArgument if the store's latest generation belongs to another cluster.
+[[nodiscard]] Result<> check_store_cluster(ObjectStore& store, const config::ClusterId& cluster_id);
 
 class ArchiveReader {
  public:
   // Opens the latest generation unless `generation` names one. Fails with kNotFound if the store
-  // holds none. `store` must outlive the reader.
+  // holds none. Generation 0 needs no object if it is named. `store` must outlive the reader.
   [[nodiscard]] static Result<ArchiveReader> open(ObjectStore& store,
                                                   const config::ClusterConfig& config,
                                                   std::optional<uint64_t> generation = {});
@@ -48,8 +56,14 @@ class ArchiveReader {
   // Fails if the checkpoint that was archived before `checkpoint` is missing.
   [[nodiscard]] Result<> check_previous_checkpoint(const CheckpointObject& checkpoint);
 
-  // Whether the generation has given up `batch`, and no object holds it.
-  [[nodiscard]] Result<bool> is_lost_batch(uint64_t batch);
+  // Reads each object in the leaf directories of `batch` that repeats batches or a checkpoint of
+  // another one, so that a read of the history may not reach it. Returns the errors of those reads.
+  [[nodiscard]] Result<std::vector<Error>> check_overlapping_objects(uint64_t batch);
+
+  // The first batch from `batch` on that an object holds.
+  [[nodiscard]] Result<std::optional<uint64_t>> find_stored_batch(uint64_t batch) {
+    return catalog_.find_stored_batch(batch);
+  }
   // Returns the batch after `position`, and advances that. The view is valid until the next call.
   [[nodiscard]] Result<ByteView> read_batch(Position& position);
   // Whether `batch` is in the segment that was read last.
@@ -73,6 +87,10 @@ class ArchiveReader {
   ArchiveReader(ObjectStore& store, const GenerationObject& generation)
       : store_(store), generation_(generation), catalog_(store, generation.generation.statement) {}
 
+  // Adds what the store has archived of this history under later generations.
+  [[nodiscard]] Result<> add_later_generations(const config::ClusterConfig& config,
+                                               const std::vector<uint64_t>& numbers);
+  [[nodiscard]] Result<> find_history_end();
   // Loads a segment that holds `batch`, and returns the index of that batch in it.
   [[nodiscard]] Result<size_t> seek_batch(uint64_t batch);
   [[nodiscard]] Result<LoadedSegment> load_segment(const SegmentName& name);

@@ -11,9 +11,13 @@ namespace fenceline::archive {
 
 Catalog::Catalog(ObjectStore& store, const config::Generation& generation) : store_(store) {
   for (const config::SharedPrefix& prefix : config::list_generation_prefixes(generation)) {
-    shared_batch_counts_[prefix.generation] = std::min(prefix.batch_count, kMaxBatchCount);
+    add_generation(prefix.generation, prefix.batch_count);
   }
-  shared_batch_counts_[generation.number] = kMaxBatchCount;
+  add_generation(generation.number, kMaxBatchCount);
+}
+
+void Catalog::add_generation(uint64_t generation, uint64_t shared_batch_count) {
+  shared_batch_counts_[generation] = std::min(shared_batch_count, kMaxBatchCount);
 }
 
 Result<std::vector<std::string>> Catalog::list_directory(const std::string& directory) {
@@ -176,12 +180,39 @@ Catalog::Match<CheckpointName> Catalog::find_first_checkpoint(uint64_t min_batch
   return batch_count == UINT64_MAX ? std::nullopt : find_last_checkpoint(batch_count);
 }
 
-Result<bool> Catalog::has_checkpoint(const CheckpointName& name) {
-  const std::string directory =
-      get_leaf_directory(name.generation, CheckpointName::kKind, name.batch_count);
-  return list_directory(directory).map([&](const std::vector<std::string>& entries) {
-    return std::ranges::binary_search(entries, to_string(name).substr(directory.size()));
+Result<std::vector<CheckpointName>> Catalog::list_equal_checkpoints(const CheckpointName& name) {
+  return list_names<CheckpointName>(name.batch_count).map([&](std::vector<CheckpointName> names) {
+    std::erase_if(names, [&](const CheckpointName& other) {
+      return other.batch_count != name.batch_count || other.digest != name.digest;
+    });
+    return names;
   });
 }
+
+Result<bool> Catalog::has_checkpoint(const CheckpointName& name) {
+  return list_equal_checkpoints(name).map([](const auto& names) { return !names.empty(); });
+}
+
+template <typename Name>
+Result<std::vector<Name>> Catalog::list_names(uint64_t batch) {
+  std::vector<Name> names;
+  for (const auto& [generation, shared_count] : shared_batch_counts_) {
+    // A checkpoint is numbered by its end, and a segment by its first batch.
+    const uint64_t end_number = shared_count + (std::is_same_v<Name, CheckpointName> ? 1 : 0);
+    if (batch - batch % kBatchesPerDirectory >= end_number) {
+      continue;
+    }
+    const Result<std::vector<Name>> leaf =
+        list_leaf<Name>(generation, get_leaf_directory(generation, Name::kKind, batch));
+    FENCELINE_RETURN_IF_ERROR(leaf);
+    std::ranges::copy_if(*leaf, std::back_inserter(names),
+                         [&](const Name& name) { return name.get_batch_number() < end_number; });
+  }
+  std::ranges::stable_sort(names, {}, &Name::get_batch_number);
+  return names;
+}
+
+template Result<std::vector<SegmentName>> Catalog::list_names(uint64_t batch);
+template Result<std::vector<CheckpointName>> Catalog::list_names(uint64_t batch);
 
 }  // namespace fenceline::archive

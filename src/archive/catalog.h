@@ -1,5 +1,5 @@
 // Finds the objects of one generation's history by their names, without reading any. That history
-// is what was archived under the generation, and the shared prefix of each earlier one.
+// is what was archived under the generation, and the shared prefix of each other one.
 //
 // Limit: a search lists a number of directories that is logarithmic in the batch count. Listings
 // are cached until clear_cache, at most kMaxCachedListings of them.
@@ -23,6 +23,8 @@ class Catalog {
   // `store` must outlive the catalog.
   Catalog(ObjectStore& store, const config::Generation& generation);
 
+  // Includes the first `shared_batch_count` batches of a later generation.
+  void add_generation(uint64_t generation, uint64_t shared_batch_count);
   void clear_cache() { listings_.clear(); }
 
   // The segments that hold `batch`, by descending get_usable_end.
@@ -38,7 +40,14 @@ class Catalog {
   [[nodiscard]] Match<CheckpointName> find_last_checkpoint(uint64_t max_batch_count);
   // The one of the highest epoch among the first checkpoints with at least `min_batch_count`.
   [[nodiscard]] Match<CheckpointName> find_first_checkpoint(uint64_t min_batch_count);
+  // Those with the batch count and the digest of `name`, of any generation and epoch.
+  [[nodiscard]] Result<std::vector<CheckpointName>> list_equal_checkpoints(
+      const CheckpointName& name);
   [[nodiscard]] Result<bool> has_checkpoint(const CheckpointName& name);
+
+  // The segments or the checkpoints in the leaf directories of `batch`, by ascending batch number.
+  template <typename Name>
+  [[nodiscard]] Result<std::vector<Name>> list_names(uint64_t batch);
 
  private:
   static constexpr size_t kMaxCachedListings = 256;

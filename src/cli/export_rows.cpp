@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
-#include <utf8cpp/utf8/core.h>
+#include <utf8cpp/utf8/unchecked.h>
 
 #include "cli/output.h"
 #include "crypto/text_encoding.h"
@@ -29,15 +28,25 @@ bool starts_with_formula(std::string_view cell) {
          std::string_view("=+-@").find(cell[index]) != std::string_view::npos;
 }
 
+// Some readers also end a line at U+0085, and at the line and paragraph separators.
+bool is_control_character(char32_t character) {
+  return character < 0x20 || (character >= 0x7f && character <= 0x9f) || character == 0x2028 ||
+         character == 0x2029;
+}
+
 // Where the list separator is ';', a spreadsheet starts a cell after each one, despite the quotes.
 bool is_plain_cell(std::string_view payload) {
-  for (size_t index = 0; index < payload.size(); ++index) {
-    if (absl::ascii_iscntrl(payload[index]) ||
-        (payload[index] == ';' && starts_with_formula(payload.substr(index + 1)))) {
+  if (!utf8::is_valid(payload.begin(), payload.end())) {
+    return false;
+  }
+  for (const char* next = payload.begin(); next != payload.end();) {
+    const char32_t character = utf8::unchecked::next(next);
+    if (is_control_character(character) ||
+        (character == ';' && starts_with_formula({next, payload.end()}))) {
       return false;
     }
   }
-  return utf8::is_valid(payload.begin(), payload.end());
+  return true;
 }
 
 // A reader gets `text` back by removing one leading apostrophe.

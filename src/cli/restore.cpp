@@ -3,6 +3,7 @@
 
 #include "cli/archive_options.h"
 #include "cli/output.h"
+#include "cli/write_text.h"
 
 namespace fenceline::cli {
 namespace {
@@ -19,6 +20,15 @@ Result<> run_restore(const history::RestoreOptions& options) {
           fmt::format("slots {} to {} were committed as one batch, which is kept whole; --to-slot "
                       "{} omits it\n",
                       summary->previous_slot + 1, summary->last_slot, summary->previous_slot));
+    }
+    for (const uint64_t slot : summary->slots_after_gaps) {
+      write_diagnostic("A lost range precedes slot {}.\n", slot);
+    }
+    if (!summary->key_status) {
+      write_diagnostic(
+          "warning: until `accept-loss` has run, the node may admit keys that were revoked after "
+          "this point, because {}\n",
+          summary->key_status.error().message);
     }
   }
   write_output(fmt::format(
@@ -43,6 +53,8 @@ void add_restore_command(CLI::App& app) {
                                             "End with the batch that holds this slot");
   add_time_option(parser, "--until", options.until_time, "End with the last order up to this time")
       ->excludes(to_slot);
+  parser.add_flag("--skip-signature-check", options.can_skip_signatures,
+                  "Accept checkpoints whose signatures cannot be verified");
 }
 
 }  // namespace fenceline::cli

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/archive_options.h"
+#include "cli/lost_ranges.h"
 #include "cli/output.h"
 #include "cli/source_options.h"
 #include "config/cluster_directory.h"
@@ -83,6 +84,10 @@ std::string format_archive_json(uint64_t generation, const history::VerifiedArch
       {"last_signed_slot", archive.last_signed_slot},
       {"batch_count", archive.end.batch_count},
       {"history_digest", crypto::encode_hex(archive.end.history_digest)}};
+  for (const auto& [begin, end] : archive.lost_ranges) {
+    object["lost_ranges"].push_back(
+        {{"first_slot", begin.last_slot + 1}, {"last_slot", end.last_slot}});
+  }
   for (const Error& problem : archive.problems) {
     object["errors"].push_back(problem.message);
   }
@@ -109,12 +114,15 @@ Result<> verify_archive(const VerifyOptions& options) {
   FENCELINE_RETURN_IF_ERROR(config);
   Result<history::OpenArchive> input = history::open_archive(options.archive, *config);
   FENCELINE_RETURN_IF_ERROR(input);
+  const auto log = history::load_operator_log(options.source.cluster_directory, *config);
+  FENCELINE_RETURN_IF_ERROR(log);
   const Result<history::VerifiedArchive> archive =
-      history::verify_archive(input->reader, *config, options.from_slot);
+      history::verify_archive(input->reader, *config, options.from_slot, *log);
   FENCELINE_RETURN_IF_ERROR(archive);
   write_output((options.is_json ? format_archive_json : format_archive_text)(
       input->reader.get_generation().generation.statement.number, *archive));
   FENCELINE_RETURN_IF_ERROR(flush_output());
+  write_diagnostic("{}", describe_lost_ranges(archive->lost_ranges));
   if (!archive->problems.empty()) {
     return make_error(ErrorCode::kCorrupt,
                       "{} failed verification; replace the named objects with those of a copy or a "

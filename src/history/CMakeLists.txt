@@ -1,2 +1,2 @@
 fenceline_add_module(history DEPENDS fenceline_archive fenceline_client_core fenceline_memory fenceline_net
-  absl::time)
+  fenceline_node absl::time)

@@ -1,7 +1,8 @@
 // Visits the history of an archive or a backup in order, for `restore`, `verify` and `export`.
 //
 // Invariant: every batch is checked against the history digest, and so is every checkpoint. The
-// walk skips only the generation's lost ranges; any other missing object ends it with an error.
+// walk skips no object that exists. It crosses a gap only if the archive continued at the end of a
+// range that the operator had accepted as lost; any other missing object ends it with an error.
 // Thread: that of the reader. The functions block.
 #pragma once
 
@@ -27,6 +28,10 @@ struct OpenArchive {
 [[nodiscard]] Result<OpenArchive> open_archive(const ArchiveOptions& options,
                                                const config::ClusterConfig& config);
 
+// Opens it as ArchiveReader::open_history does, unless it belongs to another cluster.
+[[nodiscard]] Result<OpenArchive> open_archive_history(const std::string& location,
+                                                       const archive::GenerationObject& generation);
+
 class HistoryVisitor {
  public:
   virtual ~HistoryVisitor() = default;
@@ -47,7 +52,13 @@ class HistoryVisitor {
 
 // Visits `start` and the history after it, up to `end_batch` and its checkpoint.
 [[nodiscard]] Result<> walk_archive(archive::ArchiveReader& reader,
+                                    const config::ClusterConfig& config,
                                     const archive::CheckpointName& start, uint64_t end_batch,
                                     HistoryVisitor& visitor);
+// The same after `position`, which the visitor has reached already.
+[[nodiscard]] Result<> continue_walk(archive::ArchiveReader& reader,
+                                     const config::ClusterConfig& config,
+                                     archive::Position position, uint64_t end_batch,
+                                     HistoryVisitor& visitor);
 
 }  // namespace fenceline::history

@@ -22,40 +22,36 @@ class OrderExporter final : private HistoryVisitor {
 
   Result<> read_archive(archive::ArchiveReader& reader) {
     generation_ = reader.get_generation().generation.statement.number;
-    const auto last = reader.find_last_checkpoint(
-        [&](const CheckpointName& name) { return is_before_period(name.timestamp); });
-    FENCELINE_RETURN_IF_ERROR(last);
-    const Result<CheckpointName> start = *last ? **last : find_archive_start(reader, 0);
+    const Result<CheckpointName> start = find_period_start(reader);
     FENCELINE_RETURN_IF_ERROR(start);
-    return walk_archive(reader, *start, reader.get_batch_count(), *this);
+    return walk_archive(reader, config_, *start, reader.get_batch_count(), *this);
   }
 
   Result<> read_cluster(ClusterSnapshot& snapshot) {
     generation_ = snapshot.get_generation().statement.number;
+    summary_.is_complete = snapshot.is_complete();
     const Result<LoadedCheckpoint> start = find_cluster_start(snapshot);
     FENCELINE_RETURN_IF_ERROR(start);
     // This request makes the nodes delay their retention.
     std::ignore =
         snapshot.read_checkpoint(CheckpointSelector::kBatchCountAtLeast, start->get_batch_count());
+    add_junction(start->certified.checkpoint);
+    add_junction(snapshot.get_newest_checkpoint());
     if (const memory::Checkpoint& checkpoint = start->certified.checkpoint;
         !covers_period_start(checkpoint.seek_key, checkpoint.timestamp)) {
-      FENCELINE_RETURN_IF_ERROR(read_earliest_archive(checkpoint));
+      FENCELINE_RETURN_IF_ERROR(start_in_earliest_archive(snapshot, checkpoint));
     }
     FENCELINE_RETURN_IF_ERROR(decoder_ ? Result<>() : on_start(*start));
-    const config::LostHistory lost_history(snapshot.get_generation().statement);
     while (true) {
       const Result<> visited = snapshot.visit_batches(
-          batch_count_, snapshot.get_decided_batch_count(), [&](ByteView batch) {
+          position_.batch_count, snapshot.get_decided_batch_count(), [&](ByteView batch) {
             // Only an error ends the visit.
             return is_done() ? tl::make_unexpected(Error{}) : on_batch(batch);
           });
-      const config::LostRange* lost = lost_history.find_range(batch_count_);
-      if (visited || is_done() || lost == nullptr || !write_status_) {
-        summary_.is_complete = is_done() || snapshot.is_complete();
-        return is_done() ? write_status_ : visited;
+      if (visited || is_done() || !status_) {
+        return status_;
       }
-      FENCELINE_RETURN_IF_ERROR(
-          read_range_end(snapshot, *lost).and_then([&](const auto& end) { return on_start(end); }));
+      FENCELINE_RETURN_IF_ERROR(pass_missing_batches(snapshot, visited.error()));
     }
   }
 
@@ -76,37 +72,104 @@ class OrderExporter final : private HistoryVisitor {
     return last_slot == 0 || is_before_period(time);
   }
 
-  // Reads the mirrors' archive that starts earliest, if it starts before `start`. Fails if an
-  // unreadable archive may hold orders of the period that the other sources lack.
-  Result<> read_earliest_archive(const memory::Checkpoint& start) {
-    uint64_t first_batch = start.batch_count;
-    bool is_covered = false;
-    std::optional<OpenArchive> earliest;
-    Result<> failure;
+  // The mirrors' archives, as far as they hold the nodes' history. Each error names its archive.
+  std::vector<Result<OpenArchive>> open_archives(const ClusterSnapshot& snapshot) const {
+    std::vector<Result<OpenArchive>> archives;
     for (const auto& [id, mirror] : config_.mirrors) {
-      if (mirror.archive_location.empty()) {
-        continue;
-      }
-      Result<OpenArchive> input = open_archive({mirror.archive_location, generation_}, config_);
-      const auto first = input.and_then(
-          [](OpenArchive& opened) { return opened.reader.find_first_checkpoint(0); });
-      if (!first) {
-        failure = make_error(
-            first.error().code,
-            "the memory nodes have removed the slots up to {}, and the archive {} of mirror-{} is "
-            "unreadable: {}. Make it readable from this host, name a copy with --archive, or pass "
-            "a "
-            "--since after {}",
-            start.seek_key, mirror.archive_location, id.value, first.error().message,
-            format_wall_time(start.timestamp));
-      } else if (*first && (*first)->batch_count < first_batch) {
-        first_batch = (*first)->batch_count;
-        is_covered = covers_period_start((*first)->last_slot, (*first)->timestamp);
-        earliest.emplace(std::move(*input));
+      if (!mirror.archive_location.empty()) {
+        archives.push_back(
+            open_archive_history(mirror.archive_location, {config_.id, snapshot.get_generation()})
+                .map_error([&, id = id, location = mirror.archive_location](const Error& error) {
+                  return Error{error.code,
+                               fmt::format("the archive {} of mirror-{} is unreadable: {}",
+                                           location, id.value, error.message)};
+                }));
       }
     }
-    FENCELINE_RETURN_IF_ERROR(is_covered ? Result<>() : failure);
-    return earliest ? read_archive(earliest->reader) : Result<>();
+    return archives;
+  }
+
+  // Starts in the archive that reaches furthest back, if that is before `start`. Fails if an
+  // unreadable archive may hold orders of the period that the other sources lack.
+  Result<> start_in_earliest_archive(const ClusterSnapshot& snapshot,
+                                     const memory::Checkpoint& start) {
+    std::vector<Result<OpenArchive>> archives = open_archives(snapshot);
+    archive::ArchiveReader* earliest = nullptr;
+    CheckpointName best = CheckpointName::create(generation_, start);
+    std::optional<Error> failure;
+    for (Result<OpenArchive>& input : archives) {
+      const Result<CheckpointName> first =
+          input.and_then([&](OpenArchive& opened) { return find_period_start(opened.reader); });
+      if (!first) {
+        failure = first.error();
+      } else if (first->batch_count < best.batch_count) {
+        best = *first;
+        earliest = &input->reader;
+      }
+    }
+    if (failure && !covers_period_start(best.last_slot, best.timestamp)) {
+      return make_error(
+          failure->code,
+          "the memory nodes have removed the slots up to {}, and {}. Make it readable "
+          "from this host, name a copy with --archive, or pass a --since after {}",
+          start.seek_key, failure->message, format_wall_time(best.timestamp));
+    }
+    return earliest == nullptr ? Result<>()
+                               : walk_archive(*earliest, config_, best, best.batch_count, *this);
+  }
+
+  // Advances beyond a batch that the nodes could not read because of `cause`. It skips batches only
+  // within an accepted gap, and only once every archive has shown that it lacks them.
+  Result<> pass_missing_batches(ClusterSnapshot& snapshot, const Error& cause) {
+    const uint64_t batch = position_.batch_count;
+    std::vector<Result<OpenArchive>> archives = open_archives(snapshot);
+    std::optional<Error> failure;
+    // The first one after `batch` of an archive that starts later.
+    std::optional<CheckpointName> next;
+    archive::ArchiveReader* next_reader = nullptr;
+    for (Result<OpenArchive>& input : archives) {
+      const Result<> read = input.and_then([&](OpenArchive& opened) -> Result<> {
+        archive::ArchiveReader& reader = opened.reader;
+        const auto first = reader.find_first_checkpoint(0);
+        FENCELINE_RETURN_IF_ERROR(first);
+        if (first->value().batch_count <= batch) {
+          return continue_walk(reader, config_, position_, reader.get_batch_count(), *this);
+        }
+        if (!next || first->value().is_before(*next)) {
+          std::tie(next, next_reader) = std::tuple(*first, &reader);
+        }
+        return find_archive_start(reader, 0).map([](const CheckpointName& /*start*/) {});
+      });
+      if (position_.batch_count > batch || !status_) {
+        return status_;
+      }
+      failure = read ? failure : read.error();
+    }
+    const config::LostHistory lost_history(snapshot.get_generation().statement);
+    const config::LostRange* gap = lost_history.find_accepted_gap(batch);
+    if (failure || gap == nullptr) {
+      return make_error(
+          failure ? failure->code : cause.code,
+          "the memory nodes lack the history after slot {} ({}), and {}. Repair that, "
+          "name another source with --archive, or pass a later --since",
+          decoder_->get_last_applied_slot(), cause.message,
+          failure ? failure->message : "no archive holds it");
+    }
+    if (next && next->batch_count < gap->end.batch_count) {
+      return walk_archive(*next_reader, config_, *next, next->batch_count, *this);
+    }
+    return read_range_end(snapshot, *gap).and_then([&](const auto& end) { return on_start(end); });
+  }
+
+  void add_junction(const memory::Checkpoint& checkpoint) {
+    junctions_[checkpoint.batch_count] = checkpoint.history_digest;
+  }
+
+  Result<CheckpointName> find_period_start(archive::ArchiveReader& reader) const {
+    const auto last = reader.find_last_checkpoint(
+        [&](const CheckpointName& name) { return is_before_period(name.timestamp); });
+    FENCELINE_RETURN_IF_ERROR(last);
+    return *last ? **last : find_archive_start(reader, 0);
   }
 
   Result<LoadedCheckpoint> find_cluster_start(ClusterSnapshot& snapshot) const {
@@ -136,7 +199,7 @@ class OrderExporter final : private HistoryVisitor {
   Result<> on_start(const LoadedCheckpoint& loaded) override {
     const memory::Checkpoint& checkpoint = loaded.certified.checkpoint;
     if (decoder_) {
-      summary_.lost_ranges.push_back({{batch_count_, decoder_->get_last_applied_slot()},
+      summary_.lost_ranges.push_back({{position_.batch_count, decoder_->get_last_applied_slot()},
                                       {checkpoint.batch_count, checkpoint.seek_key}});
     } else if (options_.since_time &&
                !covers_period_start(checkpoint.seek_key, checkpoint.timestamp)) {
@@ -150,7 +213,7 @@ class OrderExporter final : private HistoryVisitor {
     const Result<learner::CheckpointState> state = decode_state(loaded);
     FENCELINE_RETURN_IF_ERROR(state);
     term_ = state->term;
-    batch_count_ = checkpoint.batch_count;
+    position_ = archive::Position::create(checkpoint);
     decoder_options_ = {.from_slot = loaded.get_next_slot(),
                         .on_order = [this](const DeliveredOrder& order) { filter_order(order); }};
     decoder_.emplace(config_, stream_keys_, decoder_options_);
@@ -160,10 +223,19 @@ class OrderExporter final : private HistoryVisitor {
   Result<> on_batch(ByteView value) override {
     const learner::BatchRegister batch = learner::decode_batch_register(value);
     term_ = std::max(term_, batch.term);
-    ++batch_count_;
+    position_.append_batch(value);
+    if (const auto junction = junctions_.find(position_.batch_count);
+        junction != junctions_.end() && junction->second != position_.history_digest) {
+      status_ =
+          make_error(ErrorCode::kCorrupt,
+                     "the batches up to slot {} do not lead to the memory nodes' checkpoint, so "
+                     "discard the output; run `fenceline verify` for the nodes and each archive",
+                     decoder_->get_last_applied_slot());
+      return status_;
+    }
     decoder_->apply_batch(term_, batch.payload);
-    FENCELINE_RETURN_IF_ERROR(write_status_);
-    return decoder_->validate_stream();
+    status_ = status_.and_then([&] { return decoder_->validate_stream(); });
+    return status_;
   }
 
   Result<> on_checkpoint(const LoadedCheckpoint& /*loaded*/) override { return {}; }
@@ -173,9 +245,9 @@ class OrderExporter final : private HistoryVisitor {
   }
 
   void filter_order(const DeliveredOrder& order) {
-    if (write_status_ && order.client_id == options_.client_id.value_or(order.client_id) &&
+    if (status_ && order.client_id == options_.client_id.value_or(order.client_id) &&
         !is_before_period(WallTime(Duration(order.timestamp_ns))) && !is_done()) {
-      write_status_ = write_order_(order, generation_);
+      status_ = write_order_(order, generation_);
     }
   }
 
@@ -187,8 +259,11 @@ class OrderExporter final : private HistoryVisitor {
   std::optional<client::StreamDecoder> decoder_;
   uint64_t generation_ = 0;
   uint64_t term_ = 0;
-  uint64_t batch_count_ = 0;
-  Result<> write_status_;
+  archive::Position position_;
+  // The history digests of the nodes' checkpoints, by batch count.
+  std::map<uint64_t, crypto::Digest> junctions_;
+  // A failure that no other source of the batches can cure.
+  Result<> status_;
   ExportSummary summary_;
 };
 

@@ -25,7 +25,8 @@ struct ExportSummary {
   uint64_t first_slot = 0;
   // Absent if the history reaches beyond `until_time`.
   std::optional<WallTime> end_time;
-  // As ClusterSnapshot::is_complete, if the memory nodes were read to their end.
+  // As ClusterSnapshot::is_complete, if the memory nodes were read. A minority can also hold
+  // orders that a later generation has abandoned.
   bool is_complete = true;
   // Those that were skipped.
   std::vector<config::LostRange> lost_ranges;
@@ -35,7 +36,7 @@ struct ExportSummary {
 using OrderWriter = std::function<Result<>(const DeliveredOrder&, uint64_t generation)>;
 
 // Fails with kOutOfRetention if the period starts before the stored history, and with an
-// archive's error if that archive may hold the start.
+// archive's error if that archive may hold orders that the nodes lack.
 [[nodiscard]] Result<ExportSummary> export_orders(const ExportOptions& options,
                                                   const OrderWriter& write_order);
 

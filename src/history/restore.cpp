@@ -1,10 +1,15 @@
 #include "history/restore.h"
 
 #include "config/cluster_directory.h"
+#include "history/checkpoint_builder.h"
 #include "history/node_address.h"
+#include "history/requested_end.h"
+#include "history/restored_keys.h"
+#include "history/signature_check.h"
 #include "history/state_replay.h"
 #include "history/store_writer.h"
 #include "migration/store_backup.h"
+#include "node/data_volume.h"
 #include "storage/manifest.h"
 #include "storage/posix_store.h"
 
@@ -24,6 +29,12 @@ class EndFinder final : public HistoryVisitor {
       : options_(options), replay_(config) {}
 
   Result<> on_start(const LoadedCheckpoint& loaded) override {
+    // The first checkpoint precedes the slot, so this one follows a lost range.
+    if (options_.to_slot && *options_.to_slot < loaded.get_next_slot()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--to-slot is {}, but the history lacks slots {} to {}; name another slot",
+                        *options_.to_slot, summary.last_slot + 1, loaded.get_next_slot() - 1);
+    }
     return replay_.restore_checkpoint(loaded).map([&] { record_position(); });
   }
   Result<> on_batch(ByteView batch) override {
@@ -63,13 +74,14 @@ struct RestorePlan {
   memory::GenerationState generation;
   bool is_origin_expired = false;
   // What follows `last_checkpoint`.
-  archive::UntrimmedLogsObject logs;
+  std::vector<archive::UntrimmedLog> logs;
+  memory::ControlState control;
   RestoreSummary summary;
 
   // The mark identifier of the restored store. A node replaces it when it starts.
   [[nodiscard]] uint64_t compute_identifier() const {
     const crypto::Digest digest =
-        crypto::compute_digest(wire::encode(start, end, generation, logs));
+        crypto::compute_digest(wire::encode(start, end, generation, logs, control));
     return *wire::decode<uint64_t>(ByteView(digest).first(sizeof(uint64_t))) | 1U;
   }
 };
@@ -84,11 +96,21 @@ Result<config::SignedGeneration> select_generation(ArchiveReader& reader,
   for (const uint64_t number : *numbers) {
     if (number < latest.statement.number &&
         latest.statement.get_shared_prefix(number).batch_count >= batch_count) {
-      return ArchiveReader::open(reader.get_store(), config, number)
-          .map([](const ArchiveReader& earlier) { return earlier.get_generation().generation; });
+      const auto earlier = archive::read_signed_generation(reader.get_store(), config, number);
+      // A later generation describes the same batches.
+      if (earlier || earlier.error().code != ErrorCode::kCorrupt) {
+        return earlier.map(&archive::GenerationObject::generation);
+      }
     }
   }
   return latest;
+}
+
+// A log must follow a checkpoint, which the empty history lacks. This one precedes every epoch.
+LoadedCheckpoint ensure_opening(const config::ClusterConfig& config, LoadedCheckpoint loaded) {
+  return loaded.certified.checkpoint.prefix.length > 0
+             ? std::move(loaded)
+             : CheckpointBuilder(config).make_checkpoint(Epoch{});
 }
 
 // The decided batches after `checkpoint`, as the rest of the log in which that checkpoint lies.
@@ -107,8 +129,9 @@ Result<archive::UntrimmedLog> read_decided_log(ArchiveReader& reader,
   return log;
 }
 
-Result<archive::UntrimmedLogsObject> read_logs(ArchiveReader& reader, const RestorePlan& plan,
-                                               bool is_whole) {
+Result<archive::UntrimmedLogsObject> read_logs(ArchiveReader& reader,
+                                               const config::ClusterConfig& config,
+                                               const RestorePlan& plan, bool is_whole) {
   const archive::GenerationObject& generation = reader.get_generation();
   // A mirror can have continued a backup as its archive.
   if (is_whole && generation.backup &&
@@ -119,25 +142,18 @@ Result<archive::UntrimmedLogsObject> read_logs(ArchiveReader& reader, const Rest
         reader.get_store(),
         archive::get_untrimmed_logs_name(generation.generation.statement.number), buffer);
   }
-  const Result<archive::CheckpointObject> last = reader.read_checkpoint(plan.last_checkpoint);
+  Result<archive::CheckpointObject> last = reader.read_checkpoint(plan.last_checkpoint);
   FENCELINE_RETURN_IF_ERROR(last);
-  const memory::Checkpoint& checkpoint = last->certified.checkpoint;
-  if (checkpoint.prefix.length == 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} holds no signed checkpoint up to that point; name a later one",
-                      reader.get_store().get_location());
-  }
+  const memory::Checkpoint checkpoint =
+      ensure_opening(config, {last->certified}).certified.checkpoint;
   Result<archive::UntrimmedLog> log = read_decided_log(reader, checkpoint, plan.end.batch_count);
   FENCELINE_RETURN_IF_ERROR(log);
-  // Keys that were replaced after the end stay locked out.
   return archive::UntrimmedLogsObject{
-      checkpoint.prefix.epoch,
-      reader.read_checkpoint(reader.get_last_checkpoint()).value_or(*last).node_changes,
-      {std::move(*log)}};
+      checkpoint.prefix.epoch, std::move(last->node_changes), {std::move(*log)}};
 }
 
 Result<RestorePlan> plan_restore(ArchiveReader& reader, const config::ClusterConfig& config,
-                                 const RestoreOptions& options) {
+                                 const OperatorLog& log, const RestoreOptions& options) {
   const std::string location = reader.get_store().get_location();
   const Result<CheckpointName> start = find_archive_start(reader, options.from_slot);
   FENCELINE_RETURN_IF_ERROR(start);
@@ -152,7 +168,7 @@ Result<RestorePlan> plan_restore(ArchiveReader& reader, const config::ClusterCon
                       location, start->last_slot + 1);
   }
   EndFinder finder(config, options);
-  FENCELINE_RETURN_IF_ERROR(walk_archive(reader, **base, reader.get_batch_count(), finder));
+  FENCELINE_RETURN_IF_ERROR(walk_archive(reader, config, **base, reader.get_batch_count(), finder));
   if (options.to_slot && !finder.is_done()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--to-slot is {}, but the last decided slot in {} is {}", *options.to_slot,
@@ -170,53 +186,85 @@ Result<RestorePlan> plan_restore(ArchiveReader& reader, const config::ClusterCon
       .last_checkpoint = last->value_or(**base),
       .end = finder.position,
       .generation = {*generation, generation->statement.number,
-                     is_whole ? std::nullopt : std::optional(finder.position.batch_count)},
+                     is_whole ? kNoRequestedEnd : finder.position.batch_count},
       .is_origin_expired = backup && backup->is_origin_expired && options.from_slot == 0,
       .summary = finder.summary};
   plan.summary.first_slot = start->last_slot + 1;
-  auto logs = read_logs(reader, plan, is_whole);
+  auto logs = read_logs(reader, config, plan, is_whole);
   FENCELINE_RETURN_IF_ERROR(logs);
-  plan.logs = std::move(*logs);
-  FENCELINE_RETURN_IF_ERROR(check_node_addresses(config, plan.logs.node_changes));
+  plan.logs = std::move(logs->logs);
+  plan.control = {.epoch = std::max(logs->epoch, plan.last_checkpoint.epoch),
+                  .is_waiting = false,
+                  .met_nodes = (1U << config.get_memory_node_count()) - 1,
+                  .node_changes = std::move(logs->node_changes)};
+  const Result<RestoredKeys> keys = read_restored_keys(reader, config, log);
+  FENCELINE_RETURN_IF_ERROR(keys);
+  keys->apply_to_control(plan.control);
+  plan.summary.key_status = keys->read_status;
+  FENCELINE_RETURN_IF_ERROR(check_node_addresses(config, plan.control.node_changes));
   return plan;
 }
 
 class HistoryCopier final : public HistoryVisitor {
  public:
-  HistoryCopier(StoreWriter& writer, bool is_origin_expired)
-      : writer_(writer), is_origin_expired_(is_origin_expired) {}
+  HistoryCopier(const config::ClusterConfig& config, RestorePlan& plan, StoreWriter& writer,
+                SignatureCheck& signatures)
+      : config_(config), plan_(plan), writer_(writer), signatures_(signatures) {}
 
   Result<> on_start(const LoadedCheckpoint& loaded) override {
-    return std::exchange(has_origin_, true) ? writer_.skip_to_checkpoint(loaded)
-                                            : writer_.write_origin(loaded, is_origin_expired_);
+    signatures_.add_checkpoint(loaded.certified);
+    if (std::exchange(has_origin_, true)) {
+      plan_.summary.slots_after_gaps.push_back(loaded.get_next_slot());
+      return writer_.skip_to_checkpoint(loaded);
+    }
+    const bool is_log_base = plan_.last_checkpoint.batch_count == 0 && !plan_.logs.empty() &&
+                             plan_.logs[0].first_index > 0;
+    return writer_.write_origin(is_log_base ? ensure_opening(config_, loaded) : loaded,
+                                plan_.is_origin_expired);
   }
   Result<> on_batch(ByteView batch) override { return writer_.write_batch(batch); }
   Result<> on_checkpoint(const LoadedCheckpoint& loaded) override {
+    signatures_.add_checkpoint(loaded.certified);
     return writer_.write_checkpoint(loaded);
   }
 
  private:
+  const config::ClusterConfig& config_;
+  RestorePlan& plan_;
   StoreWriter& writer_;
-  bool is_origin_expired_;
+  SignatureCheck& signatures_;
   bool has_origin_ = false;
 };
 
-Result<> write_store(ArchiveReader& reader, const config::ClusterConfig& config,
-                     const RestorePlan& plan, const std::filesystem::path& directory) {
-  Result<StoreWriter> writer = StoreWriter::create(config, directory);
+// What the steps that change the data directory share.
+struct RestoreContext {
+  const RestoreOptions& options;
+  const config::ClusterConfig& config;
+  const OperatorLog& log;
+  ArchiveReader& reader;
+};
+
+Result<> write_store(const RestoreContext& context, RestorePlan& plan,
+                     const std::filesystem::path& directory) {
+  Result<StoreWriter> writer =
+      StoreWriter::create(context.config, plan.generation.get_number(), directory);
   FENCELINE_RETURN_IF_ERROR(writer);
-  HistoryCopier copier(*writer, plan.is_origin_expired);
-  FENCELINE_RETURN_IF_ERROR(
-      walk_archive(reader, plan.start, plan.last_checkpoint.batch_count, copier));
-  for (const archive::UntrimmedLog& log : plan.logs.logs) {
+  SignatureCheck signatures(context.reader, context.config, context.log);
+  signatures.add_node_changes(plan.control.node_changes);
+  HistoryCopier copier(context.config, plan, *writer, signatures);
+  FENCELINE_RETURN_IF_ERROR(walk_archive(context.reader, context.config, plan.start,
+                                         plan.last_checkpoint.batch_count, copier));
+  if (const Result<> checked = signatures.check_signatures();
+      !checked && !context.options.can_skip_signatures) {
+    return make_error(checked.error().code,
+                      "{}. To restore it regardless, pass --skip-signature-check",
+                      checked.error().message);
+  }
+  for (const archive::UntrimmedLog& log : plan.logs) {
     FENCELINE_RETURN_IF_ERROR(
         writer->write_log(log.prefix, log.first_index, {log.registers}, log.decided));
   }
-  return writer->finish_store({.epoch = std::max(plan.logs.epoch, plan.last_checkpoint.epoch),
-                               .is_waiting = false,
-                               .met_nodes = (1U << config.get_memory_node_count()) - 1,
-                               .node_changes = plan.logs.node_changes},
-                              plan.generation, plan.compute_identifier());
+  return writer->finish_store(plan.control, plan.generation, plan.compute_identifier());
 }
 
 // Moves the finished store from `staging_directory` into its parent, which `disk` has locked. It
@@ -244,8 +292,9 @@ Result<> move_store(const std::filesystem::path& staging_directory, storage::Dis
   return storage::store_manifest(disk, {}, {manifest});
 }
 
-Result<> fill_data_directory(ArchiveReader& reader, const config::ClusterConfig& config,
-                             const RestorePlan& plan, const RestoreOptions& options) {
+Result<> fill_data_directory(const RestoreContext& context, RestorePlan& plan) {
+  const RestoreOptions& options = context.options;
+  const config::ClusterConfig& config = context.config;
   const auto disk = storage::open_node_disk(
       config::find_server_directory(options.cluster_directory, config.site), config, options.id);
   FENCELINE_RETURN_IF_ERROR(disk);
@@ -272,7 +321,7 @@ Result<> fill_data_directory(ArchiveReader& reader, const config::ClusterConfig&
   for (const auto& [file_name, size] : *files) {
     FENCELINE_RETURN_IF_ERROR((*disk)->execute({storage::DiskOperation::kRemove, file_name}));
   }
-  Result<> written = write_store(reader, config, plan, staging_directory);
+  Result<> written = write_store(context, plan, staging_directory);
   if (written) {
     FENCELINE_RETURN_IF_ERROR(move_store(staging_directory, **disk, options.id));
   }
@@ -286,6 +335,9 @@ Result<std::optional<RestoreSummary>> restore_history(const RestoreOptions& opti
   const Result<config::ClusterConfig> config = config::load_config(options.cluster_directory);
   FENCELINE_RETURN_IF_ERROR(config);
   FENCELINE_RETURN_IF_ERROR(config->validate_node(to_principal(options.id)));
+  const std::filesystem::path server_directory =
+      config::find_server_directory(options.cluster_directory, config->site);
+  FENCELINE_RETURN_IF_ERROR(node::check_data_volume(server_directory, options.id));
   if (migration::is_store_backup(options.input.location)) {
     if (options.from_slot > 0 || options.to_slot || options.until_time ||
         options.input.generation) {
@@ -295,16 +347,16 @@ Result<std::optional<RestoreSummary>> restore_history(const RestoreOptions& opti
                         options.input.location);
     }
     FENCELINE_RETURN_IF_ERROR(migration::restore_store_backup(
-        options.input.location,
-        config::find_server_directory(options.cluster_directory, config->site), *config,
-        options.id));
+        options.input.location, server_directory, *config, options.id));
     return std::nullopt;
   }
   Result<OpenArchive> input = open_archive(options.input, *config);
   FENCELINE_RETURN_IF_ERROR(input);
-  const Result<RestorePlan> plan = plan_restore(input->reader, *config, options);
+  const Result<OperatorLog> log = load_operator_log(options.cluster_directory, *config);
+  FENCELINE_RETURN_IF_ERROR(log);
+  Result<RestorePlan> plan = plan_restore(input->reader, *config, *log, options);
   FENCELINE_RETURN_IF_ERROR(plan);
-  FENCELINE_RETURN_IF_ERROR(fill_data_directory(input->reader, *config, *plan, options));
+  FENCELINE_RETURN_IF_ERROR(fill_data_directory({options, *config, *log, input->reader}, *plan));
   return plan->summary;
 }
 

@@ -21,6 +21,8 @@ struct RestoreOptions {
   std::optional<uint64_t> to_slot;
   // The history ends with the last batch of this time or an earlier one.
   std::optional<WallTime> until_time;
+  // Accepts checkpoints whose signers neither the input nor the cluster directory names.
+  bool can_skip_signatures = false;
 };
 
 // The decided history that was restored.
@@ -30,6 +32,10 @@ struct RestoreSummary {
   // The last slot before the last batch.
   uint64_t previous_slot = 0;
   WallTime last_time;
+  // The first slot after each lost range. A call that finds the store complete lists none.
+  std::vector<uint64_t> slots_after_gaps;
+  // As RestoredKeys::read_status.
+  Result<> key_status;
 };
 
 // The data directory must be empty, or hold only what the same call wrote. The result is nullopt

@@ -5,10 +5,11 @@
 
 namespace fenceline::history {
 
-Result<StoreWriter> StoreWriter::create(const config::ClusterConfig& config,
+Result<StoreWriter> StoreWriter::create(const config::ClusterConfig& config, uint64_t generation,
                                         const std::filesystem::path& directory) {
   StoreWriter writer;
-  writer.replica_count_ = config.get_replica_count();
+  writer.replica_count_ =
+      config.get_membership(config::get_generation_membership(generation)).replica_keys.size();
   auto disk = storage::PosixDisk::open(directory, /*runtime_directory=*/{});
   FENCELINE_RETURN_IF_ERROR(disk);
   writer.disk_ = std::move(*disk);

@@ -12,8 +12,10 @@ namespace fenceline::history {
 
 class StoreWriter {
  public:
-  // Locks `directory`, and removes the files that an interrupted writer left in it.
+  // Locks `directory`, and removes the files that an interrupted writer left in it. Readers judge
+  // the logs by the membership of `generation`.
   [[nodiscard]] static Result<StoreWriter> create(const config::ClusterConfig& config,
+                                                  uint64_t generation,
                                                   const std::filesystem::path& directory);
 
   // Writes the checkpoint at which the history starts. It must be the first call. `is_expired`

@@ -1,7 +1,9 @@
 #include "history/verify_archive.h"
 
+#include <set>
+
+#include "history/signature_check.h"
 #include "history/state_replay.h"
-#include "learner/membership.h"
 
 namespace fenceline::history {
 namespace {
@@ -10,18 +12,52 @@ using archive::CheckpointName;
 
 class ArchiveVerifier final : private HistoryVisitor {
  public:
-  ArchiveVerifier(archive::ArchiveReader& reader, const config::ClusterConfig& config)
-      : reader_(reader), membership_(config), replay_(config) {}
+  ArchiveVerifier(archive::ArchiveReader& reader, const config::ClusterConfig& config,
+                  const OperatorLog& log)
+      : reader_(reader), config_(config), signatures_(reader, config, log), replay_(config) {}
 
   Result<VerifiedArchive> verify_from(const CheckpointName& first) {
     result_.first_slot = first.last_slot + 1;
     first_batch_ = first.batch_count;
+    FENCELINE_RETURN_IF_ERROR(check_generations());
     if (const auto last = reader_.read_checkpoint(reader_.get_last_checkpoint())) {
-      add_node_changes(*last);
+      signatures_.add_node_changes(last->node_changes);
     }
+    FENCELINE_RETURN_IF_ERROR(replay_history(first));
+    FENCELINE_RETURN_IF_ERROR(record_problem(signatures_.check_signatures()));
+    FENCELINE_RETURN_IF_ERROR(check_overlapping_objects());
+    if (const archive::GenerationObject& generation = reader_.get_generation(); generation.backup) {
+      Bytes buffer;
+      FENCELINE_RETURN_IF_ERROR(record_problem(archive::read_object<archive::UntrimmedLogsObject>(
+          reader_.get_store(),
+          archive::get_untrimmed_logs_name(generation.generation.statement.number), buffer)));
+    }
+    result_.last_slot = replay_.get_state().get_last_slot();
+    result_.last_signed_slot = signatures_.get_last_signed_slot();
+    result_.end = {replay_.get_batch_count(), replay_.get_history_digest()};
+    return result_;
+  }
+
+ private:
+  // The object of each generation under which a part of the checked history can be stored.
+  Result<> check_generations() {
+    const config::Generation& generation = reader_.get_generation().generation.statement;
+    const Result<std::vector<uint64_t>> numbers = archive::list_histories(reader_.get_store());
+    FENCELINE_RETURN_IF_ERROR(numbers);
+    for (const uint64_t number : *numbers) {
+      if (generation.get_shared_prefix(number).batch_count >= first_batch_) {
+        FENCELINE_RETURN_IF_ERROR(
+            record_problem(archive::read_signed_generation(reader_.get_store(), config_, number)));
+      }
+    }
+    return {};
+  }
+
+  Result<> replay_history(const CheckpointName& first) {
     for (std::optional<CheckpointName> start = first; start;) {
       batch_count_ = start->batch_count;
-      const Result<> walked = walk_archive(reader_, *start, reader_.get_batch_count(), *this);
+      const Result<> walked =
+          walk_archive(reader_, config_, *start, reader_.get_batch_count(), *this);
       if (walked) {
         break;
       }
@@ -30,22 +66,27 @@ class ArchiveVerifier final : private HistoryVisitor {
       FENCELINE_RETURN_IF_ERROR(next);
       start = *next;
     }
-    FENCELINE_RETURN_IF_ERROR(record_problem(signature_status_));
-    if (const archive::GenerationObject& generation = reader_.get_generation(); generation.backup) {
-      Bytes buffer;
-      FENCELINE_RETURN_IF_ERROR(record_problem(
-          archive::read_object<archive::UntrimmedLogsObject>(
-              reader_.get_store(),
-              archive::get_untrimmed_logs_name(generation.generation.statement.number), buffer)
-              .map([](const auto& /*logs*/) {})));
-    }
-    result_.last_slot = replay_.get_state().get_last_slot();
-    result_.end = {replay_.get_batch_count(), replay_.get_history_digest()};
-    return result_;
+    return {};
   }
 
- private:
+  // Two mirrors, or a repair, store some batches twice, and the replay reads only one copy.
+  Result<> check_overlapping_objects() {
+    for (uint64_t leaf = first_batch_ / archive::kBatchesPerDirectory;
+         leaf <= reader_.get_batch_count() / archive::kBatchesPerDirectory; ++leaf) {
+      const auto errors = reader_.check_overlapping_objects(leaf * archive::kBatchesPerDirectory);
+      FENCELINE_RETURN_IF_ERROR(errors);
+      for (const Error& error : *errors) {
+        FENCELINE_RETURN_IF_ERROR(record_problem(Result<>(tl::make_unexpected(error))));
+      }
+    }
+    return {};
+  }
+
   Result<> on_start(const LoadedCheckpoint& loaded) override {
+    if (batch_count_ < loaded.get_batch_count()) {
+      result_.lost_ranges.push_back({{batch_count_, replay_.get_state().get_last_slot()},
+                                     {loaded.get_batch_count(), loaded.get_next_slot() - 1}});
+    }
     batch_count_ = loaded.get_batch_count();
     FENCELINE_RETURN_IF_ERROR(replay_.restore_checkpoint(loaded));
     return check_object();
@@ -62,12 +103,6 @@ class ArchiveVerifier final : private HistoryVisitor {
     return check_object();
   }
 
-  void add_node_changes(const archive::CheckpointObject& object) {
-    for (const memory::NodeChange& entry : object.node_changes) {
-      std::ignore = membership_.add_change(entry.change);
-    }
-  }
-
   // Checks the signatures and the predecessor of the checkpoint at the replay's position.
   Result<> check_object() {
     const auto name = reader_.find_first_checkpoint(batch_count_);
@@ -77,50 +112,40 @@ class ArchiveVerifier final : private HistoryVisitor {
     if (batch_count_ > first_batch_) {
       FENCELINE_RETURN_IF_ERROR(record_problem(reader_.check_previous_checkpoint(*object)));
     }
-    add_node_changes(*object);
-    const config::Generation& generation = reader_.get_generation().generation.statement;
-    const memory::Checkpoint& checkpoint = object->certified.checkpoint;
-    // No replica signs the empty history, or the checkpoint with which accept-loss starts.
-    const bool needs_signatures =
-        checkpoint.prefix.length > 0 &&
-        (generation.number == 0 || checkpoint.prefix.epoch != Epoch{generation.first_term, 1} ||
-         checkpoint.prefix.length > 1);
-    // A signed history digest covers the earlier checkpoints too, whose signers may be unknown.
-    if (membership_.verify_checkpoint(object->certified, generation)) {
-      result_.last_signed_slot = checkpoint.seek_key;
-      signature_status_ = {};
-    } else if (needs_signatures && signature_status_) {
-      signature_status_ = archive::make_object_error(reader_.get_store(), to_string(**name),
-                                                     "lacks the signatures of a witness quorum");
-    }
+    signatures_.add_node_changes(object->node_changes);
+    signatures_.add_checkpoint(object->certified);
     return {};
   }
 
   // Fails with an error that is not damage.
-  Result<> record_problem(const Result<>& status) {
-    if (status || status.error().code != ErrorCode::kCorrupt) {
-      return status;
+  template <typename Value>
+  Result<> record_problem(const Result<Value>& status) {
+    if (!status && status.error().code != ErrorCode::kCorrupt) {
+      return tl::make_unexpected(status.error());
     }
-    result_.problems.push_back(status.error());
+    if (!status && problem_messages_.insert(status.error().message).second) {
+      result_.problems.push_back(status.error());
+    }
     return {};
   }
 
   archive::ArchiveReader& reader_;
-  learner::Membership membership_;
+  const config::ClusterConfig& config_;
+  SignatureCheck signatures_;
   StateReplay replay_;
   uint64_t first_batch_ = 0;
   uint64_t batch_count_ = 0;
-  // Names the first checkpoint without signatures after the last one with them.
-  Result<> signature_status_;
+  std::set<std::string> problem_messages_;
   VerifiedArchive result_;
 };
 
 }  // namespace
 
 Result<VerifiedArchive> verify_archive(archive::ArchiveReader& reader,
-                                       const config::ClusterConfig& config, uint64_t from_slot) {
+                                       const config::ClusterConfig& config, uint64_t from_slot,
+                                       const OperatorLog& log) {
   return find_archive_start(reader, from_slot).and_then([&](const CheckpointName& first) {
-    return ArchiveVerifier(reader, config).verify_from(first);
+    return ArchiveVerifier(reader, config, log).verify_from(first);
   });
 }
 

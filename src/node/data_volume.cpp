@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/files.h"
 #include "config/cluster_directory.h"
@@ -46,8 +48,10 @@ fs::path find_mount_point(const fs::path& directory) {
 Result<> check_data_volume(const fs::path& cluster_directory, MemoryNodeId id) {
   const fs::path mount_point = read_recorded_mount_point(cluster_directory, id);
   std::error_code error;
-  const bool has_files = fs::directory_iterator(config::get_data_directory(cluster_directory, id),
-                                                error) != fs::directory_iterator();
+  // A subdirectory, such as that of an interrupted `restore`, is no store.
+  const bool has_files = std::any_of(
+      fs::directory_iterator(config::get_data_directory(cluster_directory, id), error),
+      fs::directory_iterator(), [&](const auto& entry) { return !entry.is_directory(error); });
   if (mount_point.empty() || has_files || is_mount_point(mount_point)) {
     return {};
   }

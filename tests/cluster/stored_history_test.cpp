@@ -39,7 +39,8 @@ class StoredHistoryTest : public DiskTest {
     *match ^= 1U;
     checkpoint.state_digest = crypto::compute_digest(loaded.state);
 
-    auto writer = require_value(history::StoreWriter::create(config, get_path("backup")));
+    auto writer =
+        require_value(history::StoreWriter::create(config, /*generation=*/0, get_path("backup")));
     require_value(snapshot.visit_batches(
         0, checkpoint.batch_count, [&](ByteView batch) { return writer.write_batch(batch); }));
     require_value(writer.write_checkpoint(loaded));

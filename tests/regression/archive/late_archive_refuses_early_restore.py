@@ -6,9 +6,7 @@ from archive_helpers import start_archiving_mirror, wait_for_archived_slot
 from cluster_harness import NODES, SMALL, STABLE, Cluster, run_checked
 from restore_helpers import commit_orders, erase_node
 from standby_site import wait_for_mirrored_slot
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning={**SMALL, **STABLE}) as cluster:
     archive = cluster.root / "archive"

@@ -11,11 +11,9 @@ from cluster_harness import (
 )
 from restore_helpers import commit_orders, remove_runtime_directory
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 NODE_COUNT = 5 if IS_CONTROL else 3
-
-expect_failure()
 
 with Cluster(tuning={**SMALL, **STABLE}) as cluster:
     archive = cluster.root / "archive"

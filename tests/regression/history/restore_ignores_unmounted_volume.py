@@ -10,9 +10,7 @@ from restore_helpers import (
     commit_orders, erase_node, parse_loss_report, remove_runtime_directory, start_memory_nodes,
     wait_for_stored_slot,
 )
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=SMALL) as cluster:
     data_directory, volume = get_data_directory(cluster, 0), cluster.root / "volume"

@@ -8,9 +8,7 @@ import shutil
 from archive_helpers import parse_rows
 from cluster_harness import NODES, Cluster, run_checked
 from restore_helpers import commit_orders, erase_node, start_memory_nodes
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def count_readable_orders(cluster: Cluster) -> int:

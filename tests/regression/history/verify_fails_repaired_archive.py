@@ -8,9 +8,7 @@ import shutil
 from archive_helpers import list_objects, start_archiving_mirror, wait_for_archived_slot
 from cluster_harness import SMALL, Cluster, run_checked
 from restore_helpers import commit_orders, erase_node, require_refusal, start_memory_nodes
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

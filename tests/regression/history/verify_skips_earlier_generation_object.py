@@ -7,9 +7,7 @@ from cluster_harness import Cluster, run_checked
 from restore_helpers import (
     commit_orders, corrupt_segment, erase_node, parse_loss_report, start_memory_nodes,
 )
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster() as cluster:
     cluster.start_all()
