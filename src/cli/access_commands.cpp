@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/add_mirror.h"
+#include "base/error.h"
 #include "cli/output.h"
 #include "cli/write_text.h"
 #include "client/session/log_time_proof.h"
@@ -50,13 +50,6 @@ Result<std::vector<crypto::PrivateKey>> unlock_stream_keys(const OperatorClient&
   return keys;
 }
 
-Result<> remove_file(const std::filesystem::path& path) {
-  if (std::error_code error; !std::filesystem::remove(path, error) && error) {
-    return make_error(ErrorCode::kSystem, "cannot remove {}: {}", path.string(), error.message());
-  }
-  return {};
-}
-
 // Its principal differs from those of `list`.
 config::NamedSubscriber make_subscriber(const std::string& name, const config::AccessList& list,
                                         crypto::PrivateKey& key) {
@@ -83,6 +76,13 @@ uint64_t count_connections(const ClusterStatus& status, std::string_view name) {
 }
 
 }  // namespace
+
+Result<> remove_file(const std::filesystem::path& path) {
+  if (std::error_code error; !std::filesystem::remove(path, error) && error) {
+    return make_error(ErrorCode::kSystem, "cannot remove {}: {}", path.string(), error.message());
+  }
+  return {};
+}
 
 Result<config::StreamKeyRing> load_operator_key_ring(const std::filesystem::path& directory,
                                                      const config::ClusterConfig& config) {
@@ -238,34 +238,22 @@ Result<> list_subscribers(const OperatorClient& client, bool is_json) {
   return {};
 }
 
-Result<> revoke_mirror(const OperatorClient& client, MirrorId id) {
-  const auto& mirrors = client.get_config().mirrors;
-  const Result<crypto::PrivateKey> saved_key =
-      config::load_key(client.get_directory(), to_principal(id));
-  if (!mirrors.contains(id) && !saved_key) {
-    return make_error(ErrorCode::kNotFound,
-                      "neither cluster.toml nor keys/mirror-{0}.key has a key of mirror-{0}",
-                      id.value);
-  }
-  const crypto::PublicKey key =
-      mirrors.contains(id) ? mirrors.at(id).node.key : saved_key->get_public_key();
+Result<> revoke_mirror_keys(const OperatorClient& client,
+                            const std::vector<crypto::PublicKey>& keys) {
   const Result<session::AccessRegistration> current = client.read_access();
   FENCELINE_RETURN_IF_ERROR(current);
   config::AccessList list = current->registry.list.statement;
-  if (std::ranges::count(list.revoked_mirror_keys, key) == 0) {
-    list.revoked_mirror_keys.push_back(key);
+  for (const crypto::PublicKey& key : keys) {
+    if (std::ranges::count(list.revoked_mirror_keys, key) == 0) {
+      list.revoked_mirror_keys.push_back(key);
+    }
   }
   if (list.revoked_mirror_keys.size() > config::kMaxRevokedMirrorKeys) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the maximum of {} revoked mirror keys is reached; block the mirror's host",
                       config::kMaxRevokedMirrorKeys);
   }
-  FENCELINE_RETURN_IF_ERROR(update_access(client, *current, list));
-  // `add-mirror` would keep the key of an existing file.
-  FENCELINE_RETURN_IF_ERROR(
-      remove_file(config::get_key_path(client.get_directory(), to_principal(id))));
-  write_output(fmt::format("The key of mirror-{} is locked out.\n", id.value));
-  return mirrors.contains(id) ? remove_mirror(client, id) : Result<>();
+  return update_access(client, *current, list);
 }
 
 }  // namespace fenceline::cli

@@ -12,8 +12,11 @@ namespace fenceline::cli {
 // With `should_wait`, it returns once no client encrypts a new order for the previous key.
 [[nodiscard]] Result<> rotate_stream_key(OperatorClient& client, bool should_wait);
 [[nodiscard]] Result<> list_subscribers(const OperatorClient& client, bool is_json);
-// Also removes the mirror from cluster.toml, and deletes its key file.
-[[nodiscard]] Result<> revoke_mirror(const OperatorClient& client, MirrorId id);
+[[nodiscard]] Result<> revoke_mirror_keys(const OperatorClient& client,
+                                          const std::vector<crypto::PublicKey>& keys);
+
+// Succeeds if the file does not exist.
+[[nodiscard]] Result<> remove_file(const std::filesystem::path& path);
 
 // The operator's key, with the shared key if `directory` has it, and the stream keys of the logged
 // rotations. Those can precede a rotation that a restore has lost.

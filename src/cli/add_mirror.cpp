@@ -1,11 +1,13 @@
 #include "cli/add_mirror.h"
 
 #include "archive/s3_store.h"
+#include "cli/mirror_keys.h"
 #include "cli/output.h"
 #include "cli/retention.h"
+#include "cli/write_text.h"
 #include "config/cluster_directory.h"
 #include "config/cluster_generator.h"
-#include "config/config_signatures.h"
+#include "config/mirror_key.h"
 #include "config/standby.h"
 
 namespace fenceline::cli {
@@ -34,6 +36,57 @@ uint64_t choose_archive_number(const config::MirrorConfig& previous, const std::
 Result<> place_archive_hold(const OperatorClient& client, const memory::SetArchiveHold& command) {
   const size_t node_count = client.get_status().list_reachable_nodes(Role::kMemoryNode).size();
   return node_count == 0 ? Result<>() : client.command_memory_nodes({command}, node_count);
+}
+
+std::string describe_limits(const memory::RetentionRule& rule) {
+  return rule == memory::RetentionRule{} ? "what its source keeps" : describe_retention(rule);
+}
+
+// A mirror with limits can have the only copy of the history that the nodes have removed.
+Result<> check_retention_limits(const config::ClusterConfig& config, const MirrorOptions& options) {
+  const memory::RetentionRule& rule = options.retention;
+  const auto listed = config.mirrors.find({options.id});
+  const memory::RetentionRule previous =
+      listed == config.mirrors.end() ? memory::RetentionRule{}
+                                     : memory::RetentionRule{listed->second.retention_max_bytes,
+                                                             listed->second.retention_max_age};
+  // Without limits, a mirror follows its source's rule, which can be shorter or longer.
+  const bool may_keep_less =
+      listed != config.mirrors.end() &&
+      (rule == memory::RetentionRule{}
+           ? previous != rule
+           : previous != memory::RetentionRule{} && !rule.keeps_at_least(previous));
+  if (options.is_forced || rule == previous || (!may_keep_less && !has_implausible_limit(rule))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "nothing was changed, because mirror-{} would keep {}{}. {}, or one that can "
+      "remove what the mirror has kept so far, needs --force",
+      options.id, describe_limits(rule),
+      listed == config.mirrors.end() ? "" : " instead of " + describe_limits(previous),
+      describe_implausible_limits());
+}
+
+// The file without mirror `id`. The standby's other mirrors are signed again, so that the memory
+// nodes take their shorter list.
+Result<config::ClusterConfig> erase_mirror(const OperatorClient& client, MirrorId id) {
+  config::ClusterConfig config = client.get_config();
+  config.mirrors.erase(id);
+  if (client.get_config().is_standby_mirror(id)) {
+    config::sign_standby_mirror_keys(config, choose_grant_number(client), client.get_key());
+  }
+  return config::validate_config(config).map([&] { return config; });
+}
+
+Result<> save_without_mirror(const OperatorClient& client, const config::ClusterConfig& config,
+                             MirrorId id) {
+  FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), config));
+  write_output(fmt::format(
+      "Removed mirror-{}. Stop it, and copy the new cluster.toml to its consumers{}.\n", id.value,
+      client.get_config().is_standby_mirror(id) ? " and to the standby's hosts" : ""));
+  report_removed_archive(client.get_config(), id);
+  return {};
 }
 
 }  // namespace
@@ -69,6 +122,8 @@ void add_mirror_options(CLI::App& parser, MirrorOptions& options) {
   parser.add_option("--archive", options.archive_location,
                     "Archive the history to this directory of its host, or to s3://BUCKET/PREFIX");
   add_retention_limit_options(parser, options.retention);
+  parser.add_flag("--force", options.is_forced,
+                  "Accept a very small limit, or one that is lower than the mirror's current one");
 }
 
 Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) {
@@ -99,18 +154,27 @@ Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) 
   mirror.archive_number = choose_archive_number(config.mirrors[id], *archive_location);
   config.mirrors[id] = mirror;
   FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
+  FENCELINE_RETURN_IF_ERROR(check_retention_limits(client.get_config(), options));
 
-  const auto key = config::load_or_generate_key(
-      config::find_server_directory(client.get_directory(), mirror.site), to_principal(id));
+  const std::filesystem::path server_directory =
+      config::find_server_directory(client.get_directory(), mirror.site);
+  const Result<crypto::PublicKey> key = provide_mirror_key(client, id, server_directory);
   FENCELINE_RETURN_IF_ERROR(key);
-  config::install_mirror_key(config.id, key->get_public_key(), client.get_key(),
-                             config.mirrors[id]);
+  config.mirrors[id].node.key = *key;
+  const uint64_t grant_number = choose_grant_number(client);
+  config::sign_mirror_key(config, id, grant_number, client.get_key());
+  if (is_in_standby || client.get_config().is_standby_mirror(id)) {
+    config::sign_standby_mirror_keys(config, grant_number, client.get_key());
+  }
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), config));
   write_output(fmt::format(
-      "Added mirror-{0} at {1}. Copy cluster.toml and keys/mirror-{0}.key to its host, and run "
+      "Added mirror-{0} at {1}, which keeps {2}. Copy cluster.toml and {3} to its host, and run "
       "`fenceline mirror --id {0}` there. Its consumers need the new cluster.toml; the nodes do "
       "not.\n",
-      id.value, to_string(node.get_address())));
+      id.value, to_string(node.get_address()), describe_limits(options.retention),
+      config::get_key_path(server_directory, to_principal(id))
+          .lexically_relative(client.get_directory())
+          .string()));
   if (!archive_location->empty()) {
     return place_archive_hold(client, {id, mirror.archive_number});
   }
@@ -119,17 +183,32 @@ Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) 
 }
 
 Result<> remove_mirror(const OperatorClient& client, MirrorId id) {
-  config::ClusterConfig config = client.get_config();
-  if (config.mirrors.erase(id) == 0) {
+  if (!client.get_config().mirrors.contains(id)) {
     write_output(fmt::format("mirror-{} is not in cluster.toml.\n", id.value));
     return {};
   }
-  FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
-  FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), config));
-  write_output(fmt::format(
-      "Removed mirror-{}. Stop it, and copy the new cluster.toml to its consumers.\n", id.value));
-  report_removed_archive(client.get_config(), id);
-  return {};
+  const Result<config::ClusterConfig> config = erase_mirror(client, id);
+  FENCELINE_RETURN_IF_ERROR(config);
+  // The command must also work while the cluster is stopped.
+  if (const Result<> result = lock_out_mirror(client, id); !result) {
+    write_diagnostic(
+        "warning: the nodes still accept the key of mirror-{0}; run `fenceline admin revoke-mirror "
+        "--id {0}` once the cluster commits. The cause: {1}\n",
+        id.value, result.error().message);
+  }
+  return save_without_mirror(client, *config, id);
+}
+
+Result<> revoke_mirror(const OperatorClient& client, MirrorId id) {
+  // A leaked key is locked out even if the mirror cannot be removed yet.
+  FENCELINE_RETURN_IF_ERROR(lock_out_mirror(client, id));
+  write_output(fmt::format("The key of mirror-{} is locked out.\n", id.value));
+  if (!client.get_config().mirrors.contains(id)) {
+    return {};
+  }
+  return erase_mirror(client, id).and_then([&](const config::ClusterConfig& config) {
+    return save_without_mirror(client, config, id);
+  });
 }
 
 Result<> release_archive_hold(const OperatorClient& client, MirrorId id) {

@@ -19,6 +19,7 @@ struct MirrorOptions {
   std::string site;
   std::vector<uint32_t> upstream_ids;
   memory::RetentionRule retention;
+  bool is_forced = false;
   std::string archive_location;
 };
 
@@ -27,9 +28,11 @@ struct MirrorOptions {
 void report_removed_archive(const config::ClusterConfig& previous, MirrorId id);
 void add_mirror_id_option(CLI::App& parser, uint32_t& id);
 void add_mirror_options(CLI::App& parser, MirrorOptions& options);
-// A repetition replaces the mirror's settings, and keeps its key if the key file exists.
+// A repetition replaces the mirror's settings. See provide_mirror_key for its key.
 [[nodiscard]] Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options);
 [[nodiscard]] Result<> remove_mirror(const OperatorClient& client, MirrorId id);
+// Like remove_mirror, but fails unless it has locked out the key.
+[[nodiscard]] Result<> revoke_mirror(const OperatorClient& client, MirrorId id);
 // Lets retention remove the history that the archive of mirror `id` lacks.
 [[nodiscard]] Result<> release_archive_hold(const OperatorClient& client, MirrorId id);
 

@@ -7,6 +7,7 @@
 
 #include "cli/add_mirror.h"
 #include "cli/init.h"
+#include "cli/mirror_keys.h"
 #include "cli/output.h"
 #include "cli/promotion_evidence.h"
 #include "config/cluster_directory.h"
@@ -142,6 +143,7 @@ Result<> add_standby(const OperatorClient& client, const StandbyOptions& options
     cluster_options.base_port =
         std::min<uint32_t>(active.replicas.front().port + kSitePortDistance, UINT16_MAX);
   }
+  cluster_options.grant_number = choose_grant_number(client);
   const Result<config::GeneratedCluster> cluster =
       config::generate_standby(erase_standby(active), options.site, cluster_options,
                                crypto::PrivateKey::generate().get_seed(), client.get_key());

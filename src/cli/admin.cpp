@@ -11,6 +11,7 @@
 #include "cli/output.h"
 #include "cli/pending_key.h"
 #include "cli/promote.h"
+#include "cli/promotion_evidence.h"
 #include "cli/record_registry.h"
 #include "cli/retention.h"
 #include "cli/vote_from_disk.h"
@@ -281,11 +282,12 @@ void add_mirror_and_site_actions(const ActionAdder& add_action, AdminOptions& op
                    return add_mirror(client, parsed.mirror);
                  }),
       options.mirror);
-  add_mirror_id_option(add_action("remove-mirror", "Remove a mirror from cluster.toml",
-                                  [](const OperatorClient& client, const AdminOptions& parsed) {
-                                    return remove_mirror(client, {parsed.mirror.id});
-                                  }),
-                       options.mirror.id);
+  add_mirror_id_option(
+      add_action("remove-mirror", "Remove a mirror, and lock its key out if the cluster runs",
+                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                   return remove_mirror(client, {parsed.mirror.id});
+                 }),
+      options.mirror.id);
 
   add_mirror_id_option(add_action("revoke-mirror", "Lock a mirror's key out, and remove the mirror",
                                   [](const OperatorClient& client, const AdminOptions& parsed) {
@@ -329,9 +331,15 @@ void add_admin_command(CLI::App& app) {
   const auto add_action = [&](const char* name, const char* description,
                               const AdminAction& action) -> CLI::App& {
     CLI::App& parser = *admin.add_subcommand(name, description);
-    set_action(parser, [options, action] {
+    // These judge a promotion themselves.
+    const bool can_follow_promotion =
+        std::set<std::string_view>{"promote", "remove-standby", "vote-without-standby",
+                                   "accept-loss"}
+            .contains(name);
+    set_action(parser, [options, action, can_follow_promotion] {
       return OperatorClient::open(options->directory).and_then([&](OperatorClient client) {
-        return action(client, *options)
+        return (can_follow_promotion ? Result<>() : require_active_site(client))
+            .and_then([&] { return action(client, *options); })
             .map_error(std::bind_front(add_disk_faults, std::cref(client)));
       });
     });

@@ -5,6 +5,7 @@
 #include "cli/client_list.h"
 #include "cli/operator_client.h"
 #include "cli/output.h"
+#include "cli/promotion_evidence.h"
 #include "config/cluster_directory.h"
 
 namespace fenceline::cli {
@@ -43,6 +44,7 @@ Result<ClientList> change_controls(const std::filesystem::path& directory,
                                    const OperatorClient::RegistryAction& action) {
   const Result<OperatorClient> client = OperatorClient::open_without_status(directory);
   FENCELINE_RETURN_IF_ERROR(client);
+  FENCELINE_RETURN_IF_ERROR(require_active_site(*client));
   Result<ClientList> list = read_client_list(client->get_config(), client->get_key());
   FENCELINE_RETURN_IF_ERROR(list);
   FENCELINE_RETURN_IF_ERROR(require_known_clients(*list, named_clients));

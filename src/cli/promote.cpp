@@ -5,7 +5,6 @@
 #include "cli/accept_loss.h"
 #include "cli/add_standby.h"
 #include "cli/output.h"
-#include "cli/retention.h"
 #include "cli/standby_readiness.h"
 #include "cli/write_text.h"
 #include "config/cluster_directory.h"
@@ -16,9 +15,6 @@
 
 namespace fenceline::cli {
 namespace {
-
-// A running node may have missed the status timeout.
-constexpr int kMaxRetryCount = 5;
 
 void run_in_threads(size_t count, const std::function<void(size_t)>& task) {
   std::vector<std::jthread> threads;
@@ -83,40 +79,6 @@ history::TailSource make_tail_source(const OperatorClient& client) {
     return history::read_mirrored_tail(config, client.get_key(), generation, start,
                                        print_source_warning);
   };
-}
-
-// A rule removes history, so only a majority of the old site is believed that it is in effect.
-memory::RetentionRule read_old_retention_rule(const OperatorClient& client, bool is_lossless) {
-  // After a lossless promotion that majority runs.
-  const config::ClusterConfig& config = client.get_config();
-  ClusterStatus status = client.get_status();
-  for (int retry_count = 0;
-       status.list_reachable_nodes(Role::kMemoryNode).size() < config.get_quorums().memory_majority;
-       ++retry_count) {
-    if (!is_lossless || retry_count == kMaxRetryCount) {
-      return {};
-    }
-    status = StatusReader(config, client.get_key()).read_status();
-  }
-  return status.retention;
-}
-
-void copy_retention_rule(const memory::RetentionRule& rule, const history::OperatorLog& log,
-                         OperatorClient& client) {
-  if (rule == memory::RetentionRule{}) {
-    return;
-  }
-  const uint32_t majority = client.get_config().get_quorums().memory_majority;
-  for (int retry_count = 0;
-       retry_count < kMaxRetryCount &&
-       client.get_status().list_reachable_nodes(Role::kMemoryNode).size() < majority;
-       ++retry_count) {
-    client.switch_config(client.get_config());
-  }
-  if (const Result<> applied = apply_retention_rule(client, rule, log.retention_number); !applied) {
-    write_diagnostic("warning: the retention rule was not copied: {}\n", applied.error().message);
-  }
-  client.switch_config(client.get_config());
 }
 
 void print_promotion(const OperatorClient& client, const history::OperatorLog& log,
@@ -242,10 +204,7 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
        .report_progress = [](const std::string& step) { write_diagnostic("{}\n", step); },
        .read_mirrored_tail = options.should_ignore_mirrors ? nullptr : make_tail_source(client)});
   FENCELINE_RETURN_IF_ERROR(generation);
-  const memory::RetentionRule rule = read_old_retention_rule(
-      client, generation->get_lineage(generation->number) != generation->number);
   client.switch_config(site);
-  copy_retention_rule(rule, *log, client);
   // It comes last, because a repetition under the new file only prints the report.
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), site));
   FENCELINE_RETURN_IF_ERROR(check_site_unsealed(client));

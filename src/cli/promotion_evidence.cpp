@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/error.h"
 #include "config/latest_generation.h"
 #include "config/membership.h"
 
@@ -42,6 +43,17 @@ std::optional<std::string> find_started_promotion(const OperatorClient& client) 
                        (client.get_directory() / "generations").string(), number);
   }
   return std::nullopt;
+}
+
+Result<> require_active_site(const OperatorClient& client) {
+  const auto& standby = client.get_config().standby;
+  if (const auto evidence = standby ? find_started_promotion(client) : std::nullopt) {
+    return make_error(ErrorCode::kOutdatedGeneration,
+                      "nothing was changed, because site {0} was promoted: {1}. Run `fenceline "
+                      "admin promote --site {0}` here, which updates cluster.toml",
+                      standby->site, *evidence);
+  }
+  return {};
 }
 
 }  // namespace fenceline::cli

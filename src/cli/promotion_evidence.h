@@ -9,5 +9,7 @@ namespace fenceline::cli {
 [[nodiscard]] std::optional<std::string> find_promoted_server(const OperatorClient& client);
 // The same, or else the record of such a generation in the cluster directory.
 [[nodiscard]] std::optional<std::string> find_started_promotion(const OperatorClient& client);
+// Fails if either shows a promotion, since a command would then reach only the replaced site.
+[[nodiscard]] Result<> require_active_site(const OperatorClient& client);
 
 }  // namespace fenceline::cli

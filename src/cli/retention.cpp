@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "config/lost_history.h"
 #include "history/operator_log.h"
+#include "memory/history/archive_holds.h"
 #include "monitoring/node_health.h"
 #include "net/status_query.h"
 
@@ -158,6 +159,31 @@ uint32_t make_confirmation_number(uint32_t last_number) {
   return std::max(last_number + 2, static_cast<uint32_t>(now));
 }
 
+// `last_number` is that of the last confirmation.
+Result<> apply_retention_rule(const OperatorClient& client, const memory::RetentionRule& rule,
+                              uint32_t last_number) {
+  // The nodes' own cluster files can predate an archive.
+  for (const memory::ArchiveHold& hold : memory::add_configured_holds({}, client.get_config())) {
+    FENCELINE_RETURN_IF_ERROR(
+        client.command_memory_majority({memory::SetArchiveHold{hold.mirror, hold.archive_number}}));
+  }
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({rule}));
+  const uint32_t number = make_confirmation_number(last_number);
+  FENCELINE_RETURN_IF_ERROR(history::save_operator_record(
+      client.get_directory(), config::sign_statement(history::RetentionChange{number},
+                                                     client.get_config().id, client.get_key())));
+  // A node confirms only what it has stored. One with a disk fault adopts the rule from its peers.
+  const size_t writable_count =
+      std::ranges::count_if(client.get_status().nodes, [](const NodeStatus& node) {
+        return node.node.role == Role::kMemoryNode && node.metrics &&
+               !monitoring::assess_node_health(Role::kMemoryNode, *node.metrics).has_disk_fault;
+      });
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_nodes(
+      {memory::ConfirmRetention{rule, number}},
+      std::max<size_t>(writable_count, client.get_config().get_quorums().memory_majority)));
+  return {};
+}
+
 }  // namespace
 
 void add_retention_limit_options(CLI::App& parser, memory::RetentionRule& rule) {
@@ -176,23 +202,14 @@ void add_retention_options(CLI::App& parser, RetentionOptions& options) {
                   "Accept a very small limit, or one that removes most of the history");
 }
 
-Result<> apply_retention_rule(const OperatorClient& client, const memory::RetentionRule& rule,
-                              uint32_t last_number) {
-  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({rule}));
-  const uint32_t number = make_confirmation_number(last_number);
-  FENCELINE_RETURN_IF_ERROR(history::save_operator_record(
-      client.get_directory(), config::sign_statement(history::RetentionChange{number},
-                                                     client.get_config().id, client.get_key())));
-  // A node confirms only what it has stored. One with a disk fault adopts the rule from its peers.
-  const size_t writable_count =
-      std::ranges::count_if(client.get_status().nodes, [](const NodeStatus& node) {
-        return node.node.role == Role::kMemoryNode && node.metrics &&
-               !monitoring::assess_node_health(Role::kMemoryNode, *node.metrics).has_disk_fault;
-      });
-  FENCELINE_RETURN_IF_ERROR(client.command_memory_nodes(
-      {memory::ConfirmRetention{rule, number}},
-      std::max<size_t>(writable_count, client.get_config().get_quorums().memory_majority)));
-  return {};
+bool has_implausible_limit(const memory::RetentionRule& rule) {
+  return (rule.max_bytes > 0 && rule.max_bytes < kMinPlausibleBytes) ||
+         (rule.max_age > Duration::zero() && rule.max_age < kMinPlausibleAge);
+}
+
+std::string describe_implausible_limits() {
+  return fmt::format("A limit below {} bytes or {} seconds", kMinPlausibleBytes,
+                     kMinPlausibleAge.count());
 }
 
 Result<> set_retention(OperatorClient& client, const RetentionOptions& options) {
@@ -219,15 +236,13 @@ Result<> set_retention(OperatorClient& client, const RetentionOptions& options) 
           ? "; it may remove most of the history, which no reachable memory node holds in full"
           : "");
 
-  const bool is_implausible =
-      is_estimate_partial || (rule.max_bytes > 0 && rule.max_bytes < kMinPlausibleBytes) ||
-      (rule.max_age > Duration::zero() && rule.max_age < kMinPlausibleAge) ||
-      removes_most_history(*estimate, client.get_status(), *generation);
+  const bool is_implausible = is_estimate_partial || has_implausible_limit(rule) ||
+                              removes_most_history(*estimate, client.get_status(), *generation);
   if (is_implausible && !options.is_forced) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the rule was not set: it {}. A limit below {} bytes or {} seconds, or one "
+                      "the rule was not set: it {}. {}, or one "
                       "that removes most of the history, needs --force",
-                      effect, kMinPlausibleBytes, kMinPlausibleAge.count());
+                      effect, describe_implausible_limits());
   }
   FENCELINE_RETURN_IF_ERROR(apply_retention_rule(client, rule, estimate->confirmation_number));
   write_output(fmt::format("The rule {}.\n", effect));

@@ -16,10 +16,9 @@ void add_retention_limit_options(CLI::App& parser, memory::RetentionRule& rule);
 void add_retention_options(CLI::App& parser, RetentionOptions& options);
 // Prints what the rule removes. Unless forced, it refuses a rule that looks like a typing mistake.
 [[nodiscard]] Result<> set_retention(OperatorClient& client, const RetentionOptions& options);
-// Stores, logs and confirms `rule` without any check of its effect. `last_number` is that of the
-// last confirmation.
-[[nodiscard]] Result<> apply_retention_rule(const OperatorClient& client,
-                                            const memory::RetentionRule& rule,
-                                            uint32_t last_number);
+// Whether a limit of `rule` is so small that it more likely has the wrong unit.
+[[nodiscard]] bool has_implausible_limit(const memory::RetentionRule& rule);
+// The sentence that names those limits and --force, without its end.
+[[nodiscard]] std::string describe_implausible_limits();
 
 }  // namespace fenceline::cli

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "cli/promotion_evidence.h"
+#include "cli/write_text.h"
 
 namespace fenceline::cli {
 
@@ -13,7 +14,15 @@ Result<> vote_without_standby(const OperatorClient& client,
                       "cluster.toml of the promoted site, or repeat `fenceline admin promote`",
                       *evidence);
   }
-  return client.command_memory_majority({command});
+  // The mirrors of a standby in cluster.toml replace the nodes' list themselves.
+  const bool should_forget = command.should_forget_standby && !client.get_config().standby;
+  if (command.should_forget_standby && !should_forget) {
+    write_diagnostic(
+        "warning: the nodes keep standby site {}, which cluster.toml lists; to drop it, run "
+        "`fenceline admin remove-standby` first\n",
+        client.get_config().standby->site);
+  }
+  return client.command_memory_majority({memory::VoteWithoutStandby{should_forget}});
 }
 
 }  // namespace fenceline::cli

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "config/config_signatures.h"
+#include "config/mirror_key.h"
 #include "config/standby.h"
 #include "wire/codec.h"
 
@@ -115,8 +116,8 @@ Result<GeneratedCluster> generate_cluster(const ClusterOptions& options,
   }
   for (MirrorId id; id.value < options.mirror_count; ++id.value) {
     config.mirrors[id] = make_default_mirror(config, id, "127.0.0.1");
-    install_mirror_key(config.id, generate_key(to_principal(id), seed, cluster),
-                       cluster.keys.at(kOperatorPrincipal), config.mirrors[id]);
+    config.mirrors[id].node.key = generate_key(to_principal(id), seed, cluster);
+    sign_mirror_key(config, id, options.grant_number, cluster.keys.at(kOperatorPrincipal));
   }
   FENCELINE_RETURN_IF_ERROR(validate_config(config));
   sign_config(config, cluster.keys.at(kOperatorPrincipal));
@@ -176,9 +177,9 @@ Result<GeneratedCluster> generate_standby(const ClusterConfig& active, const std
     const NodeConfig& neighbor = successor.memory_nodes[index % successor.memory_nodes.size()];
     MirrorConfig& mirror = config.mirrors[id] = make_default_mirror(successor, id, neighbor.host);
     mirror.node.zone = neighbor.zone;
-    install_mirror_key(config.id, generate_key(to_principal(id), seed, *cluster), operator_key,
-                       mirror);
+    mirror.node.key = generate_key(to_principal(id), seed, *cluster);
   }
+  sign_standby_mirror_keys(config, options.grant_number, operator_key);
   FENCELINE_RETURN_IF_ERROR(validate_config(config));
   cluster->config = std::move(config);
   return cluster;

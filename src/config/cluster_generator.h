@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "config/cluster_config.h"
+#include "config/mirror_key.h"
 
 namespace fenceline::config {
 
@@ -27,6 +27,8 @@ struct ClusterOptions {
   std::vector<std::string> zones;
   // Mirrors on loopback, from identifier 0.
   uint32_t mirror_count = 0;
+  // Of the mirrors' keys.
+  uint64_t grant_number = MirrorGrant::kMinNumber;
 };
 
 struct GeneratedCluster {

@@ -1,6 +1,7 @@
 #include "config/config_signatures.h"
 
 #include "base/error.h"
+#include "config/mirror_key.h"
 #include "config/replica_moves.h"
 #include "config/standby.h"
 
@@ -57,14 +58,14 @@ bool has_authentic_settings(const ClusterConfig& config) {
              : is_signed(SuccessorSettings{settings, config.former_memberships});
 }
 
+}  // namespace
+
 void sign_node_key(const ClusterId& cluster_id, Principal node, NodeConfig& entry,
                    const crypto::PrivateKey& operator_key) {
   entry.key_signature =
       sign_statement(NodeKey{node, entry.key, entry.key_version}, cluster_id, operator_key)
           .signature;
 }
-
-}  // namespace
 
 bool is_authentic_key(const ClusterConfig& config, Principal node, const wire::CertifiedKey& key) {
   return OperatorSigned<NodeKey>{{node, key.key, key.version}, key.signature}.is_authentic(config);
@@ -131,22 +132,6 @@ Result<> verify_config_signatures(const ClusterConfig& config) {
   return verify_config_signatures(get_standby_config(config)).map_error([](const Error& error) {
     return Error{error.code, "in the standby site, " + error.message};
   });
-}
-
-void install_mirror_key(const ClusterId& cluster_id, const crypto::PublicKey& key,
-                        const crypto::PrivateKey& operator_key, MirrorConfig& mirror) {
-  if (std::exchange(mirror.node.key, key) != key) {
-    // A handshake presents the signature only from version 1 on.
-    ++mirror.node.key_version;
-  }
-  sign_node_key(cluster_id, kUnlistedMirrorPrincipal, mirror.node, operator_key);
-}
-
-std::optional<Principal> identify_mirror(const ClusterConfig& config,
-                                         const wire::CertifiedKey& key) {
-  return is_authentic_key(config, kUnlistedMirrorPrincipal, key)
-             ? std::optional(kUnlistedMirrorPrincipal)
-             : std::nullopt;
 }
 
 ReplaceNode make_replacement(const ClusterConfig& config, Principal node,

@@ -9,9 +9,6 @@
 
 namespace fenceline::config {
 
-// A mirror that was added after this process loaded its cluster file.
-inline constexpr Principal kUnlistedMirrorPrincipal{Role::kMirror, kMaxMirrorCount};
-
 // Sets ClusterConfig::signature, Standby::signature and the NodeConfig::key_signature of each node.
 void sign_config(ClusterConfig& config, const crypto::PrivateKey& operator_key);
 [[nodiscard]] Result<> verify_config_signatures(const ClusterConfig& config);
@@ -20,12 +17,9 @@ void sign_config(ClusterConfig& config, const crypto::PrivateKey& operator_key);
 [[nodiscard]] bool is_authentic_key(const ClusterConfig& config, Principal node,
                                     const wire::CertifiedKey& key);
 
-// Gives `mirror` the key `key`, with the operator's signature. The signature names no identifier.
-void install_mirror_key(const ClusterId& cluster_id, const crypto::PublicKey& key,
-                        const crypto::PrivateKey& operator_key, MirrorConfig& mirror);
-// Returns kUnlistedMirrorPrincipal if the operator signed `key` for a mirror.
-[[nodiscard]] std::optional<Principal> identify_mirror(const ClusterConfig& config,
-                                                       const wire::CertifiedKey& key);
+// Sets `entry.key_signature`.
+void sign_node_key(const ClusterId& cluster_id, Principal node, NodeConfig& entry,
+                   const crypto::PrivateKey& operator_key);
 
 // The change that gives `node` the key `new_key`, in the next version and at the same address.
 [[nodiscard]] ReplaceNode make_replacement(const ClusterConfig& config, Principal node,

@@ -6,6 +6,7 @@
 #include "history/generation_copy.h"
 #include "history/longest_history.h"
 #include "history/node_address.h"
+#include "history/operator_settings.h"
 
 namespace fenceline::history {
 namespace {
@@ -136,6 +137,7 @@ class GenerationChange {
     FENCELINE_RETURN_IF_ERROR(
         run_step([&](NodeSource& node) { return seal_node(node, number); }, answering_count_));
     FENCELINE_RETURN_IF_ERROR(repeat_node_replacements());
+    FENCELINE_RETURN_IF_ERROR(place_settings());
     lift_replaced_retention_rules();
     nodes_ = reopen_nodes();
     SurvivingHistory history(options_.config, reopen_nodes());
@@ -282,6 +284,15 @@ class GenerationChange {
       }
     }
     return {};
+  }
+
+  Result<> place_settings() {
+    OperatorSettings settings(options_.config, log_);
+    FENCELINE_RETURN_IF_ERROR(run_step(
+        [&](NodeSource& node) { return settings.read_node(node.reader).map([](const auto&) {}); },
+        count_nodes(nodes_)));
+    return run_step([&](NodeSource& node) { return settings.place_on_node(node.reader); },
+                    count_nodes(nodes_));
   }
 
   // A survivor can have missed the last `set-retention`, and every node that knew better can be

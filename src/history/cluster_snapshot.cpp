@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "broadcast/broadcast.h"
 #include "config/cluster_directory.h"
+#include "config/latest_generation.h"
 #include "history/longest_history.h"
 #include "learner/membership.h"
 
@@ -105,6 +106,14 @@ uint64_t count_decided_batches(const config::ClusterConfig& config, std::span<co
 Result<ClusterSnapshot> ClusterSnapshot::take(const SourceOptions& options) {
   const Result<config::ClusterConfig> config = config::load_config(options.cluster_directory);
   FENCELINE_RETURN_IF_ERROR(config);
+  if (const uint64_t number =
+          config::LatestGeneration({options.cluster_directory}, config->id).load_number();
+      !options.is_offline && !config->has_membership(config::get_generation_membership(number))) {
+    return make_error(ErrorCode::kOutdatedGeneration,
+                      "cluster.toml describes a site that history generation {} has replaced; copy "
+                      "the cluster.toml of the promoted site, or read the old disks with --offline",
+                      number);
+  }
   for (int attempt_count = 1;; ++attempt_count) {
     ClusterSnapshot snapshot(*config);
     auto sources = open_node_sources(*config, options);

@@ -40,7 +40,7 @@ Result<LoadedCheckpoint> load_checkpoint(const memory::CheckpointReply& reply) {
 }
 
 // Returns false if `message` contradicts the protocol.
-bool apply_to_view(const memory::NodeMessage& message, learner::NodeView& view) {
+bool apply_to_view(const memory::OperatorNodeMessage& message, learner::NodeView& view) {
   bool is_valid = true;
   std::visit(
       Overloaded{
@@ -60,7 +60,7 @@ template <typename Reply>
 Result<Reply> NodeReader::receive_reply() {
   restart_timeout();
   while (true) {
-    const Result<memory::NodeMessage> message = receive_message();
+    const Result<memory::OperatorNodeMessage> message = receive_message();
     FENCELINE_RETURN_IF_ERROR(message);
     const auto* history = std::get_if<memory::HistoryReply>(&*message);
     const auto* registers = std::get_if<memory::ReadReply>(&*message);
@@ -103,7 +103,7 @@ Result<learner::NodeView> NodeReader::read_view() {
   restart_timeout();
   learner::NodeView view;
   for (bool is_synced = false; !is_synced;) {
-    const Result<memory::NodeMessage> message = receive_message();
+    const Result<memory::OperatorNodeMessage> message = receive_message();
     FENCELINE_RETURN_IF_ERROR(message);
     if (!apply_to_view(*message, view)) {
       return make_error(ErrorCode::kCorrupt, "the node sent contradictory reports");
@@ -130,6 +130,10 @@ Result<memory::PermissionTable> NodeReader::read_table() {
 Result<uint64_t> NodeReader::read_last_expired_slot() {
   return request_reply<memory::SummaryReply>(memory::SummaryRequest{})
       .map(&memory::SummaryReply::expired_seek_key);
+}
+
+Result<memory::RetentionEstimate> NodeReader::read_settings() {
+  return request_reply<memory::RetentionEstimate>(memory::RetentionQuery{});
 }
 
 Result<LoadedCheckpoint> NodeReader::read_checkpoint(memory::CheckpointSelector selector,
@@ -213,12 +217,12 @@ Result<> NodeReader::send_operator_request(const memory::OperatorRequest& reques
   return {};
 }
 
-Result<memory::NodeMessage> NodeReader::receive_message() {
+Result<memory::OperatorNodeMessage> NodeReader::receive_message() {
   Result<Bytes> frame = link_->receive_frame();
   FENCELINE_RETURN_IF_ERROR(frame);
   frame_ = std::move(*frame);
-  std::optional<memory::NodeMessage> message =
-      wire::decode_message<memory::NodeMessage>(frame_, link_->get_format());
+  std::optional<memory::OperatorNodeMessage> message =
+      wire::decode_message<memory::OperatorNodeMessage>(frame_, link_->get_format());
   if (!message) {
     return make_error(ErrorCode::kCorrupt, "the node sent a malformed message");
   }

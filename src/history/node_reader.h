@@ -35,6 +35,8 @@ class NodeReader {
   [[nodiscard]] Result<memory::PermissionTable> read_table();
   // The last slot that a retention rule has removed from the node, or 0.
   [[nodiscard]] Result<uint64_t> read_last_expired_slot();
+  // What the operator has set on the node. A node of release 0.4.0 states only the rule's number.
+  [[nodiscard]] Result<memory::RetentionEstimate> read_settings();
   // The checkpoint that `selector` and `value` select, or else the oldest retained one.
   [[nodiscard]] Result<LoadedCheckpoint> read_checkpoint(memory::CheckpointSelector selector,
                                                          uint64_t value);
@@ -76,7 +78,7 @@ class NodeReader {
     friend bool operator==(const StreamedRange&, const StreamedRange&) = default;
   };
 
-  [[nodiscard]] Result<memory::NodeMessage> receive_message();
+  [[nodiscard]] Result<memory::OperatorNodeMessage> receive_message();
   void restart_timeout();
   template <typename Reply>
   [[nodiscard]] Result<Reply> receive_reply();

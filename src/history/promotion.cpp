@@ -6,6 +6,7 @@
 #include "config/standby.h"
 #include "history/batch_copier.h"
 #include "history/earlier_promotion.h"
+#include "history/operator_settings.h"
 #include "history/retained_history.h"
 #include "history/standby_history.h"
 #include "history/unplanned_history.h"
@@ -382,7 +383,20 @@ class Promotion final : private BatchSource {
     return copier_->flush_batches();
   }
 
+  Result<> copy_settings() {
+    OperatorSettings settings(options_.config, options_.log);
+    settings.add_access_list(builder_.get_machine().get_access().list);
+    if (!settings.read_old_site(old_nodes_, has_recovery_base())) {
+      options_.report_progress(fmt::format(
+          "warning: no intact majority of the old site shows a confirmed retention rule, so site "
+          "{} keeps all history; run `fenceline admin set-retention`",
+          site_.site));
+    }
+    return settings.place_on_new_site(nodes_);
+  }
+
   Result<config::Generation> enter_generation(const GenerationPlan& plan) {
+    FENCELINE_RETURN_IF_ERROR(copy_settings());
     if (const FormatLevel format = builder_.get_machine().get_format_version();
         format > wire::kBaseFormat) {
       FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({config::ActivateFormat{format}}));

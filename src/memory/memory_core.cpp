@@ -292,8 +292,12 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
         is_valid = operator_.raise_access_list(update.list).has_value();
         apply_access_list();
       },
-      [&](const ArchiveHold& report) { handle_archive_report(context_, link, report); },
-      [&](const StandbyContacts& contacts) { is_valid = standby_.handle_contacts(contacts); },
+      [&](const ArchiveHold& report) {
+        is_valid = handle_archive_report(context_, link, sender, report);
+      },
+      [&](const StandbyContacts& contacts) {
+        is_valid = standby_.handle_contacts(sender, contacts);
+      },
       [&](config::PromotionRequest /*request*/) {
         if (const config::SignedGeneration& generation = state_->get_generation().current;
             config::get_generation_membership(generation.statement.number) > 0) {
@@ -301,7 +305,9 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
         }
       },
       [&](const RetentionQuery& query) {
-        context_.host.send(link, retention_.estimate_retention(query.rule));
+        RetentionEstimate estimate = retention_.estimate_retention(query.rule);
+        estimate.settings = operator_.get_settings();
+        context_.host.send(link, estimate);
       },
       [&](const WatchRequest& watch) {
         if (state_->get_generation().min_next_number > 0 || watch.should_show_withheld_logs) {

@@ -71,28 +71,19 @@ std::string describe_request(const OperatorRequest& request) {
   return std::visit(describe_command, request.command);
 }
 
-// Whether `rule` keeps all history that `other` keeps.
-bool keeps_at_least(const RetentionRule& rule, const RetentionRule& other) {
-  const auto is_at_least = []<typename Limit>(Limit limit, Limit other_limit) {
-    return limit == Limit{} || (other_limit != Limit{} && limit >= other_limit);
-  };
-  return is_at_least(rule.max_bytes, other.max_bytes) && is_at_least(rule.max_age, other.max_age) &&
-         (rule.max_bytes == 0 || rule.min_age >= other.min_age);
-}
-
 // Each node counts the commands that reach it, failed ones too, so a higher retention_version does
 // not prove that an unconfirmed rule is the operator's latest.
 bool should_adopt_retention(const ControlState& control, const ControlState& peer,
                             const PeerTable& peers, uint32_t majority) {
   // A sealed peer can hold the rule of a later generation that has abandoned this node's history.
   if (peer.is_sealed() && !control.is_sealed() &&
-      !keeps_at_least(peer.retention, control.retention)) {
+      !peer.retention.keeps_at_least(control.retention)) {
     return false;
   }
   if (peer.retention == control.retention || peer.retention_version.is_confirmed()) {
     return peer.retention_version > control.retention_version;
   }
-  if (keeps_at_least(peer.retention, control.retention)) {
+  if (peer.retention.keeps_at_least(control.retention)) {
     return peer.retention_version >= control.retention_version;
   }
   const auto holds_rule = [&](const auto& entry) {
@@ -145,7 +136,7 @@ void OperatorService::merge_settings(const ControlState& peer, const PeerTable& 
     has_changed |= insert_change(control, entry.change);
   }
   for (const ArchiveHold& hold : peer.archive_holds) {
-    has_changed |= raise_archive_hold(control, hold);
+    has_changed |= raise_archive_hold(control.archive_holds, hold);
   }
   if (peer.active_format > control.active_format) {
     control.active_format = peer.active_format;
@@ -166,6 +157,13 @@ void OperatorService::send_replies() {
     context_.host.send(replies_.front().link, replies_.front().reply);
     replies_.pop_front();
   }
+}
+
+NodeSettings OperatorService::get_settings() const {
+  const ControlState& control = context_.state.get_control();
+  return {control.retention_version.command_count == 0 ? std::optional(control.retention)
+                                                       : std::nullopt,
+          add_configured_holds(control.archive_holds, context_.config), control.access_list};
 }
 
 Result<> OperatorService::set_retention(const RetentionRule& rule) {
@@ -205,7 +203,10 @@ Result<> OperatorService::store_retention(const RetentionRule& rule, RetentionVe
 
 Result<> OperatorService::set_archive_hold(const SetArchiveHold& command) {
   ControlState control = context_.state.get_control();
-  ArchiveHold hold = get_archive_hold(control, command.mirror, command.archive_number);
+  ArchiveHold hold =
+      std::max(get_archive_hold(add_configured_holds(control.archive_holds, context_.config),
+                                command.mirror, command.archive_number),
+               {command.mirror, command.archive_number, command.generation, command.batch_count});
   if (!command.is_released && hold.archive_number > command.archive_number) {
     return make_error(ErrorCode::kInvalidArgument,
                       "mirror-{} has had the later archive_number {}; correct this machine's "
@@ -213,7 +214,7 @@ Result<> OperatorService::set_archive_hold(const SetArchiveHold& command) {
                       command.mirror.value, hold.archive_number);
   }
   hold.is_released |= command.is_released;
-  return raise_archive_hold(control, hold) ? store_control(control) : Result<>();
+  return raise_archive_hold(control.archive_holds, hold) ? store_control(control) : Result<>();
 }
 
 Result<> OperatorService::activate_format(FormatLevel format) {
@@ -270,6 +271,11 @@ Result<> OperatorService::replace_node(const config::SignedRegistryChange& chang
 }
 
 Result<> OperatorService::store_control(const ControlState& control) {
+  if (standby_.is_replaced()) {
+    return make_error(ErrorCode::kOutdatedGeneration,
+                      "the node is sealed for the standby site; run `fenceline admin promote`, "
+                      "and then repeat the command");
+  }
   if (!context_.state.write_settings(control)) {
     return make_disk_full_error();
   }

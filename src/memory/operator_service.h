@@ -25,6 +25,7 @@ class OperatorService {
   // Fails if `list` is newer than the node's and not authentic, or if the disk is full.
   [[nodiscard]] Result<> raise_access_list(const config::SignedAccessList& list);
   void send_replies();
+  [[nodiscard]] NodeSettings get_settings() const;
 
  private:
   struct PendingReply {

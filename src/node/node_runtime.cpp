@@ -111,7 +111,9 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
             {.cluster_id = config.id,
              .write_log = std::bind_front(&NodeLog::write, &log_),
              .certified_key = config.get_node(self).get_certified_key(),
-             .durability = config.durability,
+             // A mirror's store does not depend on the durability.
+             .durability =
+                 self.role == Role::kMirror ? std::nullopt : std::optional(config.durability),
              .request_restart =
                  [this] {
                    is_restart_requested_ = true;

@@ -312,7 +312,7 @@ class OperatorRun(LocalRun):
         os.environ["FENCELINE_SUBSCRIBER"] = "recorder"
         mirror_port = self.base_port + MIRROR_PORT_OFFSET
         run_admin_command("add-mirror", "--id=0", "--host=127.0.0.1", f"--port={mirror_port}",
-                          f"--metrics-port={mirror_port + 1}", "--max-bytes=4MiB",
+                          f"--metrics-port={mirror_port + 1}", "--max-bytes=4MiB", "--force",
                           f"--archive={os.path.abspath('archive')}")
         self.start_nodes([("mirror", 0)])
         base_port = int(run_command("fenceline-reserve-ports", str(os.getpid())))

@@ -25,7 +25,7 @@ if(NOT FENCELINE_SANITIZERS STREQUAL "thread")
                      DEPENDS fenceline_simulation)
   fenceline_add_test(promotion_test LABEL simulation
                      SOURCES standby/promotion_faults_test.cpp standby/promotion_steps_test.cpp
-                             standby/promotion_test.cpp
+                             standby/promotion_test.cpp standby/standby_grant_test.cpp
                      DEPENDS fenceline_simulation)
   fenceline_add_test(engine_simulation_test LABEL simulation
                      SOURCES engine/engine_copy.cpp engine/engine_scenarios_test.cpp

@@ -1,6 +1,6 @@
 #include "memory/protocol/access_control.h"
 
-#include "config/config_signatures.h"
+#include "config/mirror_key.h"
 
 namespace fenceline::memory {
 

@@ -424,6 +424,14 @@ struct RetentionRule {
   FENCELINE_FIELDS(max_bytes, max_age, since<7>(min_age))
 
   friend bool operator==(const RetentionRule&, const RetentionRule&) = default;
+  // Whether this rule keeps all history that `other` keeps.
+  [[nodiscard]] bool keeps_at_least(const RetentionRule& other) const {
+    const auto is_at_least = []<typename Limit>(Limit limit, Limit other_limit) {
+      return limit == Limit{} || (other_limit != Limit{} && limit >= other_limit);
+    };
+    return is_at_least(max_bytes, other.max_bytes) && is_at_least(max_age, other.max_age) &&
+           (max_bytes == 0 || min_age >= other.min_age);
+  }
 };
 
 // Follows a RetentionRule that q nodes have accepted. It then spreads from any one node.
@@ -439,18 +447,6 @@ struct RetentionQuery {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 40;
   RetentionRule rule;
   FENCELINE_FIELDS(rule)
-};
-
-// The start of the retained history, without and with the rule.
-struct RetentionEstimate {
-  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 41;
-  uint64_t seek_key_before = 0;
-  uint64_t seek_key_after = 0;
-  // Of the last ConfirmRetention that the node knows.
-  uint32_t confirmation_number = 0;
-  FENCELINE_FIELDS(seek_key_before, seek_key_after, confirmation_number)
-
-  [[nodiscard]] uint64_t get_removed_count() const { return seek_key_after - seek_key_before; }
 };
 
 // What the archive of a mirror holds; see history/archive_holds.h. The mirror sends it, and the
@@ -474,13 +470,38 @@ struct ArchiveHold {
   }
 };
 
-// Creates the hold of an archive if the node has none, or releases the latest of `mirror`.
+// What the operator has set on a node.
+struct NodeSettings {
+  // Absent while the node applies a rule that the operator has not confirmed.
+  std::optional<RetentionRule> confirmed_retention;
+  // With those that only the node's cluster file lists.
+  std::vector<ArchiveHold> archive_holds;
+  config::SignedAccessList access_list;
+  FENCELINE_FIELDS(confirmed_retention, archive_holds, access_list)
+};
+
+// The start of the retained history, without and with the rule.
+struct RetentionEstimate {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 41;
+  uint64_t seek_key_before = 0;
+  uint64_t seek_key_after = 0;
+  // Of the last ConfirmRetention that the node knows.
+  uint32_t confirmation_number = 0;
+  std::optional<NodeSettings> settings;
+  FENCELINE_FIELDS(seek_key_before, seek_key_after, confirmation_number, since<8>(settings))
+
+  [[nodiscard]] uint64_t get_removed_count() const { return seek_key_after - seek_key_before; }
+};
+
+// Raises the hold of an archive to this position, or releases the latest hold of `mirror`.
 struct SetArchiveHold {
   static constexpr FormatLevel kFirstFormat = 7;
   MirrorId mirror;
   uint64_t archive_number = 0;
   bool is_released = false;
-  FENCELINE_FIELDS(mirror, archive_number, is_released)
+  uint64_t generation = 0;
+  uint64_t batch_count = 0;
+  FENCELINE_FIELDS(mirror, archive_number, is_released, since<8>(generation), since<8>(batch_count))
 };
 
 // States that the node's disk was not rolled back. A restarted node whose disk was synced then
@@ -555,10 +576,13 @@ struct OperatorReply {
 };
 
 // Everything that a replica, subscriber or operator receives from a memory node.
-using NodeMessage =
+template <typename... Others>
+using NodeMessageOr =
     std::variant<LogReport, TableReport, CheckpointReport, NodeChangesReport, WriteRefusal,
                  SummaryReply, ReadReply, CheckpointReply, HistoryReply, StateRequest,
-                 OperatorReply, SyncReply, GenerationReport, PingReply>;
+                 OperatorReply, SyncReply, GenerationReport, PingReply, Others...>;
+using NodeMessage = NodeMessageOr<>;
+using OperatorNodeMessage = NodeMessageOr<RetentionEstimate>;
 
 // Everything that they send to one.
 using Request =

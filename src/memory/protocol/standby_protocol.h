@@ -32,13 +32,17 @@ struct StandbyContacts {
   // The membership that the standby would replace.
   uint32_t membership = 0;
   std::vector<StandbyMirror> mirrors;
-  FENCELINE_FIELDS(membership, mirrors)
-
-  friend bool operator==(const StandbyContacts&, const StandbyContacts&) = default;
+  // Its config::MirrorGrant numbers the list. It is not stored.
+  std::optional<wire::CertifiedKey> sender_key;
+  FENCELINE_FIELDS(membership, mirrors, since<8>(sender_key))
 };
 
 // It has no mirror unless `config` has a standby.
 [[nodiscard]] StandbyContacts make_standby_contacts(const config::ClusterConfig& config);
+// The config::MirrorGrant::number of the standby in `config`, or 0.
+[[nodiscard]] uint64_t find_standby_number(const config::ClusterConfig& config);
+// Lets `status` compare a node's list with its own. A double holds it exactly.
+[[nodiscard]] uint64_t compute_standby_checksum(const std::vector<StandbyMirror>& mirrors);
 
 // The operator's statement that the standby was not promoted.
 struct VoteWithoutStandby {

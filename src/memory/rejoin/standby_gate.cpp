@@ -1,21 +1,13 @@
 #include "memory/rejoin/standby_gate.h"
 
+#include "config/mirror_key.h"
+
 namespace fenceline::memory {
 namespace {
 
-// A mirror whose cluster file is outdated must not shrink the permission quorum. Lists without a
-// common mirror describe different standbys.
-StandbyContacts merge_contacts(const StandbyContacts& known, StandbyContacts received) {
-  if (std::ranges::find_first_of(known.mirrors, received.mirrors) != known.mirrors.end()) {
-    for (const StandbyMirror& mirror : known.mirrors) {
-      if (std::ranges::count(received.mirrors, mirror.id, &StandbyMirror::id) == 0) {
-        received.mirrors.push_back(mirror);
-      }
-    }
-    std::ranges::sort(received.mirrors, {}, &StandbyMirror::id);
-  }
-  return received;
-}
+// The StandbyRecord::version of the list with this grant number. A list of release 0.4.0 has number
+// 0. The next version stays free for the operator's statement that the standby no longer exists.
+constexpr uint64_t get_record_version(uint64_t number) { return 2 * number + 1; }
 
 }  // namespace
 
@@ -45,16 +37,22 @@ bool StandbyGate::handle_reply(wire::LinkId link, ByteView frame) {
   return true;
 }
 
-bool StandbyGate::handle_contacts(const StandbyContacts& contacts) {
+bool StandbyGate::handle_contacts(Principal sender, const StandbyContacts& contacts) {
   if (contacts.mirrors.empty() || contacts.mirrors.size() > kMaxMirrorCount ||
       std::ranges::max(contacts.mirrors, {}, &StandbyMirror::id).id.value >= kMaxMirrorCount) {
     return false;
   }
-  const StandbyRecord& newest = find_newest_record();
-  if (const StandbyContacts merged = merge_contacts(newest.contacts, contacts);
-      merged.membership == context_.config.get_membership_number() && merged != newest.contacts) {
+  const auto grant =
+      config::decode_mirror_grant(contacts.sender_key ? contacts.sender_key->version : 0);
+  if (grant && (!grant->is_standby ||
+                config::identify_mirror(context_.config, *contacts.sender_key) != sender)) {
+    return false;
+  }
+  const uint64_t version = get_record_version(grant ? grant->number : 0);
+  if (contacts.membership == context_.config.get_membership_number() &&
+      version > find_newest_record().version) {
     // The mirror repeats its message on its next link, and the peers pass it on.
-    std::ignore = store_record({newest.version + 1, merged});
+    std::ignore = store_record({version, {contacts.membership, contacts.mirrors}});
   }
   return true;
 }
@@ -64,7 +62,8 @@ Result<> StandbyGate::force_permission(const VoteWithoutStandby& command) {
     return make_error(ErrorCode::kOutdatedGeneration,
                       "the standby was promoted, so this node never votes again");
   }
-  if (command.should_forget_standby && !store_record({find_newest_record().version + 1})) {
+  const uint64_t version = std::max(find_newest_record().version, get_record_version(file_number_));
+  if (command.should_forget_standby && !store_record({version + 1})) {
     return make_disk_full_error();
   }
   context_.has_site_permission = true;
@@ -105,6 +104,9 @@ void StandbyGate::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("awaiting_standby", context_.is_awaiting_standby);
   metrics.add_gauge("site_replaced", is_replaced());
   metrics.add_gauge("standby_mirrors", mirrors_.size());
+  const StandbyRecord& stored = context_.state.get_published_control().standby;
+  metrics.add_gauge("standby_number", stored.version / 2);
+  metrics.add_gauge("standby_checksum", compute_standby_checksum(stored.contacts.mirrors));
   metrics.add_gauge("standby_answers", count_replies(VotePermission::kGranted),
                     {"kind", "granted"});
   metrics.add_gauge("standby_answers", count_replies(VotePermission::kFenced), {"kind", "fenced"});
@@ -132,9 +134,10 @@ bool StandbyGate::store_record(const StandbyRecord& record) {
 }
 
 void StandbyGate::connect_mirrors() {
-  const StandbyContacts& stored = find_newest_record().contacts;
-  const bool is_stored_valid =
-      !stored.mirrors.empty() && stored.membership == file_contacts_.membership;
+  const auto& [version, stored] = find_newest_record();
+  const bool is_stored_valid = !stored.mirrors.empty() &&
+                               stored.membership == file_contacts_.membership &&
+                               version >= get_record_version(file_number_);
   const StandbyContacts none;
   const std::vector<StandbyMirror>& mirrors = is_replaced()     ? none.mirrors
                                               : is_stored_valid ? stored.mirrors

@@ -7,6 +7,9 @@
 //   - the operator, or
 //   - the first start of a new cluster.
 //
+// Of the lists of the standby's mirrors that a mirror has announced or the node's cluster file
+// holds, the one with the highest config::MirrorGrant::number counts.
+//
 // Invariant: permission is never stored, and a peer's status was sent after this process started.
 // So once a memory majority is down, no later process gets permission from its peers alone.
 // Thread: the memory node's.
@@ -27,11 +30,13 @@ class StandbyGate {
   void remove_link(wire::LinkId link) { links_.erase(link); }
   // These two return false for a message that is malformed.
   [[nodiscard]] bool handle_reply(wire::LinkId link, ByteView frame);
-  [[nodiscard]] bool handle_contacts(const StandbyContacts& contacts);
+  [[nodiscard]] bool handle_contacts(Principal sender, const StandbyContacts& contacts);
   [[nodiscard]] Result<> force_permission(const VoteWithoutStandby& command);
 
   // Call it after every change that can end the node's wait, and before the next report.
   void update_permission();
+  // Whether the node is sealed for a generation of a later membership.
+  [[nodiscard]] bool is_replaced() const;
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -40,8 +45,6 @@ class StandbyGate {
     TimePoint next_request_time;
   };
 
-  // Whether the node is sealed for a generation of a later membership.
-  [[nodiscard]] bool is_replaced() const;
   // The newest record of this node and its peers.
   [[nodiscard]] const StandbyRecord& find_newest_record() const;
   [[nodiscard]] bool store_record(const StandbyRecord& record);
@@ -55,6 +58,7 @@ class StandbyGate {
   const PeerTable& peers_;
   GenerationService& generations_;
   StandbyContacts file_contacts_ = make_standby_contacts(context_.config);
+  uint64_t file_number_ = find_standby_number(context_.config);
   // The mirrors that the host dials.
   std::vector<StandbyMirror> mirrors_;
   std::map<wire::LinkId, MirrorLink> links_;

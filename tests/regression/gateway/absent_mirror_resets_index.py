@@ -16,7 +16,8 @@ expect_failure()
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
-    run_admin(cluster, "add-mirror", "--id", 0, "--host", "127.0.0.1", "--max-bytes", 16 << 20)
+    limit = ("--max-bytes", 16 << 20, "--force")
+    run_admin(cluster, "add-mirror", "--id", 0, "--host", "127.0.0.1", *limit)
     run_admin(cluster, "add-mirror", "--id", 1, "--host", "127.0.0.1")
     for mirror_id in range(2):
         cluster.start("mirror", mirror_id)

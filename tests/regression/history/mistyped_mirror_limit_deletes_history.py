@@ -7,9 +7,7 @@ import time
 
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

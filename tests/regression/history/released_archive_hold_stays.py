@@ -5,9 +5,7 @@ after that start.
 """
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=SMALL) as cluster:
     if IS_CONTROL:

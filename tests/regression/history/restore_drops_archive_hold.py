@@ -10,9 +10,7 @@ import time
 from archive_helpers import parse_rows, start_archiving_mirror, wait_for_archived_slot
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders, remove_runtime_directory
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def start_nodes(cluster: Cluster) -> None:

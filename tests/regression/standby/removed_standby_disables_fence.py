@@ -12,9 +12,7 @@ from cluster_harness import NODES, NULL, Cluster, run_checked, wait_until
 from promotion_support import SMALL_SITE
 from restore_helpers import commit_orders
 from standby_site import StandbySite, wait_for_mirrored_slot
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def count_granted_answers(cluster: Cluster) -> list[float]:

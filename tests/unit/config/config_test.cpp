@@ -35,7 +35,7 @@ TEST(MirrorConfig, RoundTripsAndNeedsTheOperatorsSignature) {
   EXPECT_THAT(parsed.mirrors.at({1}).node, mirror.node);
   EXPECT_EQ(format_config(parsed), format_config(cluster.config));
 
-  EXPECT_EQ(identify_mirror(parsed, mirror.node.get_certified_key()), kUnlistedMirrorPrincipal);
+  EXPECT_EQ(identify_mirror(parsed, mirror.node.get_certified_key()), to_principal(MirrorId{1}));
   EXPECT_EQ(identify_mirror(parsed, parsed.replicas[0].get_certified_key()), std::nullopt);
   mirror.node.key = crypto::PrivateKey::generate().get_public_key();
   EXPECT_THAT(parse_config(format_config(cluster.config), "cluster.toml").error().message,
