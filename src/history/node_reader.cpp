@@ -113,9 +113,11 @@ Result<learner::NodeView> NodeReader::read_view() {
     }
     is_synced = std::holds_alternative<memory::SyncReply>(*message);
   }
-  // A sealed node also shows the logs that remain from before its generation.
+  // A sealed node also shows the logs that remain from before its generation. Those of a restored
+  // store are part of that generation's history.
+  const memory::GenerationState& generation = generation_report_.generation;
   std::erase_if(view.get_logs(), [&](const auto& entry) {
-    return entry.first.term < generation_report_.generation.current.statement.first_term;
+    return !generation.requested_end && entry.first.term < generation.current.statement.first_term;
   });
   FENCELINE_RETURN_IF_ERROR(
       link_->send_message(memory::WatchRequest{memory::WatchMode::kTableOnly}));
@@ -206,6 +208,15 @@ Result<memory::LogRun> NodeReader::read_registers(Epoch epoch, uint64_t first_in
   const bool is_missing = reply->status == ReadStatus::kOk && reply->run.get_count() == 0;
   FENCELINE_RETURN_IF_ERROR(check_status(is_missing ? ReadStatus::kUnavailable : reply->status));
   return reply->run;
+}
+
+Result<> NodeReader::check_replayed_records() {
+  const auto reply = request_reply<memory::ReadReply>(
+      memory::ReadRequest{.request_id = ++stream_request_id_, .must_read_disk = true});
+  FENCELINE_RETURN_IF_ERROR(reply);
+  const bool has_failed =
+      reply->status == ReadStatus::kDamaged || reply->status == ReadStatus::kReadError;
+  return has_failed ? check_status(reply->status) : Result<>();
 }
 
 Result<> NodeReader::send_operator_request(const memory::OperatorRequest& request) {

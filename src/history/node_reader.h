@@ -54,6 +54,9 @@ class NodeReader {
   [[nodiscard]] bool is_streaming_history(uint64_t first_batch, uint64_t end_batch) const {
     return streamed_range_ == StreamedRange{first_batch, end_batch};
   }
+  // Has the node read the records that its next start would replay. One of release 0.4.0 reads
+  // none.
+  [[nodiscard]] Result<> check_replayed_records();
   // Makes read_registers bypass the node's RAM.
   void require_disk_reads() { must_read_disk_ = true; }
   // Makes read_view and read_registers show the logs from which the node abstains, as sealing it

@@ -105,6 +105,10 @@ class NodeVerifier {
           "it together with its peers",
           history_.batch_count);
     }
+    // The recovery of an offline source has read them.
+    if (!snapshot_.get_sources()[node_]->is_offline) {
+      FENCELINE_RETURN_IF_ERROR(snapshot_.get_reader(node_).check_replayed_records());
+    }
     if (replay_) {
       history_.last_slot = replay_->get_state().get_last_slot();
       history_.last_timestamp = replay_->get_state().get_timestamp();

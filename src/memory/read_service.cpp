@@ -8,6 +8,11 @@ namespace {
 // A reader with this much unread waits even for registers that are in RAM.
 constexpr size_t kReadBacklogBytes = 4 * kBulkBacklogBytes;
 
+// The records between the registers matter to the next start too, and no other read covers them.
+bool is_record_check(const ReadRequest& request) {
+  return request.must_read_disk && request.max_count == 0;
+}
+
 bool needs_disk_read(const ReadRequest& request, const LogRegion& log) {
   return request.include_bytes && (request.must_read_disk || !log.has_bytes());
 }
@@ -133,7 +138,8 @@ void ReadService::handle_request(wire::LinkId link, const SummaryRequest& reques
 
 void ReadService::handle_request(wire::LinkId link, const ReadRequest& request) {
   const LogRegion* log = context_.state.get_regions().find_log(request.epoch);
-  const bool needs_disk = log != nullptr && needs_disk_read(request, *log);
+  const bool needs_disk =
+      is_record_check(request) || (log != nullptr && needs_disk_read(request, *log));
   if (needs_disk || context_.host.get_backlog_bytes(link) >= kReadBacklogBytes) {
     enqueue_request(link, request);
   } else {
@@ -199,7 +205,14 @@ void ReadService::serve_request(wire::LinkId link, const ReadRequest& request) {
   const NodeState& state = context_.state;
   const EpochRegions* regions = state.get_regions().find_epoch(request.epoch);
   const uint64_t first = request.first_index;
-  if (LogPrefix{request.epoch, first, {}}.is_before(state.get_trim_point())) {
+  if (is_record_check(request)) {
+    auto on_checked = make_disk_callback(link, request, [this, link, request](std::monostate) {
+      send_status(link, request, ReadStatus::kOk);
+    });
+    context_.state.get_store().check_replayed_records([on_checked](const Result<>& result) {
+      on_checked(result.map([] { return std::monostate(); }));
+    });
+  } else if (LogPrefix{request.epoch, first, {}}.is_before(state.get_trim_point())) {
     send_status(link, request, ReadStatus::kTrimmed);
   } else if (!state.get_published_control().knows_regions_of(request.epoch) &&
              !request.should_show_withheld_logs) {

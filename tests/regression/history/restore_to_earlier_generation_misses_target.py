@@ -7,9 +7,7 @@ from cluster_harness import STABLE, Cluster, run_checked
 from restore_helpers import (
     commit_orders, erase_node, parse_loss_report, start_memory_nodes, wait_for_stored_slot,
 )
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=STABLE) as cluster:
     cluster.start_all()

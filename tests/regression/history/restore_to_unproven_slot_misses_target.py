@@ -11,9 +11,7 @@ from archive_helpers import start_archiving_mirror, wait_for_archived_slot
 from cluster_harness import STABLE, Cluster, run_checked
 from fenceline import Client
 from restore_helpers import commit_orders, erase_node, parse_loss_report, start_memory_nodes
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def restore_to_slot(cluster: Cluster, slot: int, *options: str) -> int:
