@@ -1,4 +1,4 @@
-"""A cluster on the data of tests/fixtures/write-release, stage `retained`."""
+"""A cluster on the data of tests/fixtures/write-release, stage `retained`, or of write-archive."""
 import shutil
 import subprocess
 import tomllib
@@ -12,9 +12,9 @@ FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 class ReleaseCluster(Cluster):
     """Its nodes have their high-water marks, as in an upgrade without a reboot."""
 
-    def __init__(self, release: str = "0.3.0") -> None:
+    def __init__(self, release: str = "0.3.0", kind: str = "release") -> None:
         super().__init__()
-        archive_path = FIXTURE_DIRECTORY / f"release-{release}.tar.xz"
+        archive_path = FIXTURE_DIRECTORY / f"{kind}-{release}.tar.xz"
         subprocess.run(["tar", "-xf", archive_path, "-C", self.root, "retained"], check=True)
         self.stage_directory = self.root / "retained"
         shutil.rmtree(self.dir)

@@ -1,10 +1,11 @@
-// The writer and the reader, on a history of numbered batches.
+// The writer, the reader and the walk, on a history of numbered batches.
 #include <gmock/gmock.h>
 
 #include "archive/archive_reader.h"
 #include "archive/archive_writer.h"
 #include "config/cluster_generator.h"
 #include "config/lost_history.h"
+#include "history/archive_walk.h"
 #include "memory_object_store.h"
 
 namespace fenceline::archive {
@@ -50,6 +51,18 @@ struct History {
   std::vector<crypto::Digest> digests{1};
 };
 
+class BatchCounter final : public history::HistoryVisitor {
+ public:
+  Result<> on_start(const history::LoadedCheckpoint& /*loaded*/) override { return {}; }
+  Result<> on_batch(ByteView /*batch*/) override {
+    ++batch_count;
+    return {};
+  }
+  Result<> on_checkpoint(const history::LoadedCheckpoint& /*loaded*/) override { return {}; }
+
+  uint64_t batch_count = 0;
+};
+
 class ArchiveTest : public testing::Test {
  protected:
   static constexpr uint64_t kInterval = 100;
@@ -91,10 +104,34 @@ class ArchiveTest : public testing::Test {
     return batches;
   }
 
-  config::SignedGeneration make_generation(uint64_t shared_batch_count) {
-    config::Generation generation =
-        config::make_generation(cluster.config, config::kMinGenerationNumber, 0);
+  Result<uint64_t> count_walked_batches() {
+    ArchiveReader reader = ArchiveReader::open(store, cluster.config).value();
+    BatchCounter counter;
+    return history::find_archive_start(reader, 0)
+        .and_then([&](const CheckpointName& start) {
+          return walk_archive(reader, cluster.config, start, reader.get_batch_count(), counter);
+        })
+        .map([&] { return counter.batch_count; });
+  }
+
+  // The archive holds batches 0 to 249, and `generation` continues it with batches 400 to 599.
+  void write_history_with_gap(const config::SignedGeneration& generation) {
+    store.objects.clear();
+    ASSERT_TRUE(write_history(History(250)));
+    ASSERT_TRUE(create_writer(generation).start_at(History(400).make_checkpoint(400)));
+    ASSERT_TRUE(write_history(History(600), 30, generation));
+  }
+
+  config::SignedGeneration make_generation(uint64_t shared_batch_count,
+                                           const std::vector<config::LostRange>& lost_ranges = {},
+                                           uint64_t parent = 0) {
+    config::Generation generation = config::make_generation(
+        cluster.config, std::max(config::kMinGenerationNumber, parent + 1), parent);
     generation.shared_prefixes = {{0, shared_batch_count, shared_batch_count}};
+    if (parent != 0) {
+      generation.shared_prefixes.push_back({parent, shared_batch_count, shared_batch_count});
+    }
+    config::store_lost_ranges(lost_ranges, generation);
     return config::sign_statement(generation, cluster.config.id,
                                   cluster.keys.at(kOperatorPrincipal));
   }
@@ -218,6 +255,55 @@ TEST_F(ArchiveTest, LaterGenerationReadsOnlyTheSharedPrefixOfAnEarlierOne) {
   const std::string name = get_generation_name(config::kMinGenerationNumber);
   store.objects.erase(name);
   EXPECT_THAT(get_message(read_history()), HasSubstr(name + " is missing"));
+}
+
+TEST_F(ArchiveTest, EarlierGenerationIncludesWhatALaterOneHasArchivedOfIt) {
+  ASSERT_TRUE(write_history(History(50)));
+  ASSERT_TRUE(write_history(History(400, 250), 30, make_generation(250)));
+  EXPECT_EQ(read_history(0).value(), History(250).batches);
+}
+
+TEST_F(ArchiveTest, GenerationZeroIsReadWithoutItsObjectOnlyIfItIsNamed) {
+  const History history(150);
+  ASSERT_TRUE(write_history(history));
+  store.objects.erase(get_generation_name(0));
+  EXPECT_THAT(get_message(read_history()), HasSubstr("--generation 0"));
+  EXPECT_EQ(read_history(0).value(), history.batches);
+}
+
+TEST_F(ArchiveTest, WalkCrossesOnlyAGapThatItsGenerationHasAccepted) {
+  write_history_with_gap(make_generation(400, {{{230}, {400}}}));
+  EXPECT_EQ(count_walked_batches().value(), 450);
+  // The range is absent, begins after the gap, ends after it, or only states where the nodes start.
+  for (const std::vector<config::LostRange>& ranges : std::vector<std::vector<config::LostRange>>{
+           {}, {{{260}, {400}}}, {{{230}, {500}}}, {{{0}, {400}}}}) {
+    write_history_with_gap(make_generation(500, ranges));
+    EXPECT_THAT(get_message(count_walked_batches()), HasSubstr("holds batches 250 to 399"));
+  }
+}
+
+TEST_F(ArchiveTest, AcceptedGapOutlastsAGenerationThatListsExpiredBatchesAsLost) {
+  const config::SignedGeneration first = make_generation(400, {{{230}, {400}}});
+  write_history_with_gap(first);
+  ASSERT_TRUE(write_history(History(700), 30,
+                            make_generation(600, {{{0}, {500}}}, first.statement.number)));
+  EXPECT_EQ(count_walked_batches().value(), 550);
+}
+
+TEST_F(ArchiveTest, LostRangeExcusesNoObjectThatWasArchived) {
+  for (const uint64_t first_lost_batch : {0, 50}) {
+    store.objects.clear();
+    ASSERT_TRUE(write_history(History(400)));
+    const std::vector<std::string> names = store.list_names("batches");
+    ASSERT_TRUE(
+        write_history(History(500), 30, make_generation(400, {{{first_lost_batch}, {300}}})));
+    ASSERT_EQ(count_walked_batches().value(), 500);
+    for (const std::string& name : names) {
+      auto object = store.objects.extract(name);
+      EXPECT_THAT(get_message(count_walked_batches()), HasSubstr("is missing")) << name;
+      store.objects.insert(std::move(object));
+    }
+  }
 }
 
 TEST_F(ArchiveTest, GenerationThatOutlastsALaterOneMustBeChosen) {
