@@ -4,20 +4,56 @@
 #include "base/check.h"
 
 namespace fenceline::archive {
+namespace {
 
-Result<> ArchiveWriter::write_generation(const std::optional<BackupManifest>& backup) {
-  const Result<std::vector<uint64_t>> numbers = list_generations(store_);
-  FENCELINE_RETURN_IF_ERROR(numbers);
-  if (!numbers->empty()) {
-    FENCELINE_RETURN_IF_ERROR(read_generation(store_, cluster_id_, numbers->back()));
+constexpr std::string_view kOtherHistory =
+    "belongs to another history; use another archive location";
+
+}  // namespace
+
+Result<> ArchiveWriter::check_cluster() { return check_store_cluster(store_, cluster_id_); }
+
+Result<bool> ArchiveWriter::has_any_checkpoint() {
+  const auto entries = store_.list_directory(std::string(kHistoryDirectory));
+  FENCELINE_RETURN_IF_ERROR(entries);
+  for (const std::string& entry : *entries) {
+    const auto last = Catalog(store_, {.number = parse_generation_name(entry).value_or(0)})
+                          .find_last_checkpoint(kMaxBatchCount);
+    FENCELINE_RETURN_IF_ERROR(last);
+    if (*last) {
+      return true;
+    }
   }
-  return write_object(store_, get_generation_name(generation_.statement.number),
-                      GenerationObject{cluster_id_, generation_, backup});
+  return false;
 }
 
-Result<std::optional<CheckpointName>> ArchiveWriter::find_last_checkpoint() {
+Result<std::optional<CheckpointName>> ArchiveWriter::find_last_checkpoint(
+    uint64_t max_batch_count) {
   catalog_.clear_cache();
-  return catalog_.find_last_checkpoint(kMaxBatchCount);
+  return catalog_.find_last_checkpoint(max_batch_count);
+}
+
+Result<std::optional<uint64_t>> ArchiveWriter::find_missing_batch(uint64_t first_batch,
+                                                                  uint64_t end_batch) {
+  catalog_.clear_cache();
+  for (uint64_t batch = first_batch; batch < end_batch;) {
+    const Result<std::vector<SegmentName>> segments = catalog_.list_segments(batch);
+    FENCELINE_RETURN_IF_ERROR(segments);
+    if (segments->empty()) {
+      return batch;
+    }
+    batch = catalog_.get_usable_end(segments->front());
+  }
+  return std::nullopt;
+}
+
+Result<> ArchiveWriter::write_generation(const std::optional<BackupManifest>& backup) {
+  return check_cluster().and_then([&] { return put_generation(backup); });
+}
+
+Result<> ArchiveWriter::put_generation(const std::optional<BackupManifest>& backup) {
+  return write_object(store_, get_generation_name(generation_.statement.number),
+                      GenerationObject{cluster_id_, generation_, backup});
 }
 
 Result<bool> ArchiveWriter::start_at(CheckpointObject checkpoint) {
@@ -31,6 +67,16 @@ Result<bool> ArchiveWriter::start_at(CheckpointObject checkpoint) {
   return catalog_.list_segments(checkpoint_.batch_count - 1).map([](const auto& segments) {
     return segments.empty();
   });
+}
+
+Result<> ArchiveWriter::resume_at(const CheckpointName& name,
+                                  const crypto::Digest& history_digest) {
+  if (name.digest != get_digest_prefix(history_digest)) {
+    return make_object_error(store_, to_string(name), kOtherHistory);
+  }
+  checkpoint_ = name;
+  digests_ = {history_digest};
+  return {};
 }
 
 Result<> ArchiveWriter::write_batches(memory::PackedRegisters batches) {
@@ -93,8 +139,7 @@ Result<uint64_t> ArchiveWriter::skip_stored_batches(uint64_t batch) {
     batch = catalog_.get_usable_end(segment);
     if (batch == segment.end_batch && batch <= get_batch_count() &&
         segment.digest != get_digest_prefix(get_digest(batch))) {
-      return make_object_error(store_, to_string(segment),
-                               "belongs to another history; use another archive location");
+      return make_object_error(store_, to_string(segment), kOtherHistory);
     }
   }
   return get_batch_count();
@@ -112,8 +157,7 @@ Result<std::optional<CheckpointName>> ArchiveWriter::store_checkpoint(Checkpoint
   } else if ((*last)->digest == name.digest) {
     checkpoint_ = **last;
   } else {
-    return make_object_error(store_, to_string(**last),
-                             "belongs to another history; use another archive location");
+    return make_object_error(store_, to_string(**last), kOtherHistory);
   }
   return last;
 }

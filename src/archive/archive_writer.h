@@ -3,7 +3,7 @@
 //
 // Invariant: write_checkpoint succeeds only if the archive lists every batch since the previous
 // checkpoint, and those batches hash to the new one. So each checkpoint is a contiguous watermark.
-// After a failure, only start_at is valid.
+// After a failure, only start_at and resume_at are valid.
 // Limit: it keeps 32 bytes for each batch after the last checkpoint.
 // Thread: one at a time. Every call blocks.
 #pragma once
@@ -28,13 +28,29 @@ class ArchiveWriter {
         generation_(generation),
         catalog_(store, generation.statement) {}
 
-  // Makes the generation visible to readers. Fails if the archive belongs to another cluster.
+  // These write nothing.
+
+  // Fails if the archive belongs to another cluster.
+  [[nodiscard]] Result<> check_cluster();
+  // Whether the archive holds a checkpoint of any generation, also of an abandoned history.
+  [[nodiscard]] Result<bool> has_any_checkpoint();
+  [[nodiscard]] Result<std::optional<CheckpointName>> find_last_checkpoint(
+      uint64_t max_batch_count = kMaxBatchCount);
+  // The first batch in [first_batch, end_batch) that the archive lacks.
+  [[nodiscard]] Result<std::optional<uint64_t>> find_missing_batch(uint64_t first_batch,
+                                                                   uint64_t end_batch);
+
+  // Makes the generation visible to readers. Fails as check_cluster does.
   [[nodiscard]] Result<> write_generation(const std::optional<BackupManifest>& backup = {});
-  [[nodiscard]] Result<std::optional<CheckpointName>> find_last_checkpoint();
+  // The same without that check, for an object that a lifecycle rule may have removed since.
+  [[nodiscard]] Result<> put_generation(const std::optional<BackupManifest>& backup = {});
 
   // Stores `checkpoint`, and continues after it. Returns whether the archive lacks the batch before
   // it although it has an earlier checkpoint.
   [[nodiscard]] Result<bool> start_at(CheckpointObject checkpoint);
+  // Continues after the archive's checkpoint `name`. Fails unless that has `history_digest`.
+  [[nodiscard]] Result<> resume_at(const CheckpointName& name,
+                                   const crypto::Digest& history_digest);
   // `batches` follow get_batch_count().
   [[nodiscard]] Result<> write_batches(memory::PackedRegisters batches);
   // `checkpoint` lies between the last one and get_batch_count().

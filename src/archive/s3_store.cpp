@@ -22,7 +22,9 @@ namespace {
 
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
-// A connection attempt ends after this long, and so does a transfer below kMinBytesPerSecond.
+// It includes the lookup of the name, which waits 5 s for each DNS server that is silent.
+constexpr int64_t kConnectTimeoutSeconds = 15;
+// A transfer ends after this long below kMinBytesPerSecond.
 constexpr int64_t kTimeoutSeconds = 5;
 constexpr int64_t kMinBytesPerSecond = 1024;
 constexpr size_t kMaxResponseBytes = 4096 * kMiB;
@@ -45,9 +47,15 @@ struct Response {
   [[nodiscard]] S3Reply parse_body() const {
     return parse_s3_reply(to_string_view(body)).value_or(S3Reply{});
   }
+  // A server that fails after it has sent status 200 puts the error into the body. No object is
+  // XML, and the reply to a successful PUT has no body.
+  [[nodiscard]] bool is_success() const {
+    return status == 200 && !parse_body().texts.contains("/Error");
+  }
   // 409 is a concurrent conditional write of the same object.
   [[nodiscard]] bool is_transient_error() const {
     return status >= 500 || status == 408 || status == 409 || status == 429 ||
+           (status == 200 && !is_success()) ||
            (status == 400 && parse_body().get_text("/Error/Code") == "RequestTimeout");
   }
 };
@@ -94,7 +102,7 @@ class S3Store final : public ObjectStore {
     const Result<Response> response = send_request(name, "/" + location_.prefix + name, contents);
     FENCELINE_RETURN_IF_ERROR(response);
     // 412 means that the object exists.
-    if (response->status != 200 && response->status != 412) {
+    if (!response->is_success() && response->status != 412) {
       return make_response_error(name, *response);
     }
     return {};
@@ -103,7 +111,7 @@ class S3Store final : public ObjectStore {
   Result<Bytes> get_object(const std::string& name) override {
     Result<Response> response = send_request(name, "/" + location_.prefix + name);
     FENCELINE_RETURN_IF_ERROR(response);
-    if (response->status != 200) {
+    if (!response->is_success()) {
       return make_response_error(name, *response);
     }
     return std::move(response->body);
@@ -204,13 +212,15 @@ class S3Store final : public ObjectStore {
     curl_easy_setopt(handle_, CURLOPT_PASSWORD, settings_.secret_access_key.c_str());
     curl_easy_setopt(handle_, CURLOPT_HTTPHEADER, list.get());
     curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
-    curl_easy_setopt(handle_, CURLOPT_CONNECTTIMEOUT, kTimeoutSeconds);
+    curl_easy_setopt(handle_, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
     curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_TIME, kTimeoutSeconds);
     curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
     curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, append_body);
     curl_easy_setopt(handle_, CURLOPT_WRITEDATA, &response.body);
     if (!settings_.ca_bundle_path.empty()) {
       curl_easy_setopt(handle_, CURLOPT_CAINFO, settings_.ca_bundle_path.c_str());
+      // libcurl would also trust the system's directory of roots.
+      curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);
     }
     if (body) {
       curl_easy_setopt(handle_, CURLOPT_CUSTOMREQUEST, "PUT");

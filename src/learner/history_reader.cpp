@@ -105,19 +105,22 @@ std::optional<RestorePoint> HistoryReader::read_checkpoint(
   return std::nullopt;
 }
 
-std::optional<memory::CheckpointReply> HistoryReader::read_next_checkpoint(
-    uint64_t min_batch_count) {
+std::optional<memory::CheckpointReply> HistoryReader::read_next_checkpoint(uint64_t min_batch_count,
+                                                                           bool is_start) {
+  const uint64_t max_retained_seek_key = is_start ? memory_.get_retained_seek_key() : UINT64_MAX;
   if (auto reply = checkpoint_channel_.take_reply<memory::CheckpointReply>()) {
-    if (verify_reply(*reply) && reply->certified) {
+    const bool is_eligible = reply->retained_seek_key <= max_retained_seek_key;
+    if (verify_reply(*reply) && reply->certified && is_eligible) {
       finish_checkpoint_read();
       return reply;
     }
-    if (reply->certified && reply->status != memory::ReadStatus::kOk &&
+    if (is_eligible && reply->certified && reply->status != memory::ReadStatus::kOk &&
         answered_nodes_.count() >= memory_.get_config().get_quorums().memory_majority) {
       min_readable_batch_count_ = reply->certified->checkpoint.batch_count + 1;
       finish_checkpoint_read();
-    } else if (!reply->certified && reply->status == memory::ReadStatus::kOk &&
+    } else if (reply->status == memory::ReadStatus::kOk && reply->state.empty() &&
                min_batch_count == 0) {
+      // A node that has copied its history lacks the checkpoint of no batch.
       min_readable_batch_count_ = 1;
       finish_checkpoint_read();
     } else {
@@ -125,9 +128,14 @@ std::optional<memory::CheckpointReply> HistoryReader::read_next_checkpoint(
     }
   }
   min_batch_count = std::max(min_batch_count, min_readable_batch_count_);
-  const NodeSet sources = select_checkpointed_nodes(memory_, min_batch_count);
+  const NodeSet sources =
+      select_checkpointed_nodes(memory_, min_batch_count) &
+      memory_.select_nodes([&](const NodeView& node) {
+        return !is_start ||
+               (node.is_active() && node.get_table().retained_seek_key <= max_retained_seek_key);
+      });
   if (checkpoint_channel_.poll_idle() && sources.any()) {
-    // A node with gaps offers a later checkpoint than the others.
+    // A node with gaps may refuse.
     const NodeSet healthy_sources = sources & memory_.select_nodes([](const NodeView& node) {
       return node.get_table().health.is_healthy;
     });
@@ -206,7 +214,9 @@ void HistoryReader::take_batch_replies() {
 }
 
 void HistoryReader::fail_read(ReadChannel& channel, memory::ReadStatus status) {
-  if (status == memory::ReadStatus::kOutOfRetention) {
+  // A waiting node can hold a part of a backup.
+  if (status == memory::ReadStatus::kOutOfRetention &&
+      memory_.get_view(channel.get_node()).is_active()) {
     out_of_retention_nodes_.set(channel.get_node().value);
   }
   channel.fail_read();

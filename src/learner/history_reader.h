@@ -37,9 +37,10 @@ class HistoryReader {
   [[nodiscard]] std::optional<RestorePoint> read_checkpoint(
       uint64_t seek_key, std::optional<uint64_t> max_batch_count = std::nullopt);
   // The oldest readable checkpoint that covers at least `min_batch_count` batches, once there is
-  // one. A reader calls either this method or the one above.
+  // one. A reader calls either this method or the one above. With `is_start`, the caller gives up
+  // the batches before the result, so no node counts whose history starts later than a majority's.
   [[nodiscard]] std::optional<memory::CheckpointReply> read_next_checkpoint(
-      uint64_t min_batch_count);
+      uint64_t min_batch_count, bool is_start);
   // The register of the batch that follows `batch_count` others. It reads ahead up to `end_batch`.
   [[nodiscard]] std::optional<ByteView> read_batch(uint64_t batch_count,
                                                    uint64_t end_batch = UINT64_MAX);

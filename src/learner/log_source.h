@@ -41,6 +41,7 @@ class LogSource {
   [[nodiscard]] virtual bool is_superseded() const = 0;
   [[nodiscard]] virtual std::optional<uint64_t> find_earlier_majority() const = 0;
   [[nodiscard]] virtual uint64_t get_retained_seek_key() const = 0;
+  [[nodiscard]] virtual uint64_t get_expired_seek_key() const = 0;
 
   // As HistoryReader::read_next_checkpoint. Do not call it before resume_at.
   [[nodiscard]] virtual std::optional<memory::CheckpointReply> read_next_checkpoint(

@@ -49,10 +49,14 @@ class MemorySource final : public LogSource {
   [[nodiscard]] uint64_t get_retained_seek_key() const override {
     return memory_.get_remote().get_retained_seek_key();
   }
+  [[nodiscard]] uint64_t get_expired_seek_key() const override {
+    return memory_.get_remote().get_expired_seek_key();
+  }
 
   [[nodiscard]] std::optional<memory::CheckpointReply> read_next_checkpoint(
       uint64_t min_batch_count) override {
-    return checkpoint_reader_.read_next_checkpoint(min_batch_count);
+    return checkpoint_reader_.read_next_checkpoint(min_batch_count,
+                                                   /*is_start=*/!learner_.is_following());
   }
   [[nodiscard]] std::optional<TimePoint> poll_confirmation_time() override;
 

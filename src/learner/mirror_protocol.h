@@ -2,6 +2,8 @@
 // consumer sends every request. A later request of a type replaces an unanswered one.
 //
 // Invariant: a link carries history of one generation, that of its first serving MirrorStatus.
+// A mirror sets memory::CheckpointReply::retained_seek_key only if a gap can lie between that
+// checkpoint and the request's target.
 // Thread: any; these are values. Decoded views point into their frame.
 #pragma once
 
@@ -28,8 +30,11 @@ struct MirrorStatus {
   uint64_t checkpoint_batch_count = 0;
   // The seek key after which the mirror stores every batch.
   uint64_t retained_seek_key = 0;
+  // The seek key up to which both the cluster's retention rule and this mirror have removed the
+  // history. A gap, a late start and the mirror's own limits do not raise it.
+  uint64_t expired_seek_key = 0;
   FENCELINE_FIELDS(generation, confirmation_age, is_current, batch_count, checkpoint_batch_count,
-                   retained_seek_key)
+                   retained_seek_key, since<8>(expired_seek_key))
 };
 
 // Streams the batches from `first_batch` on in memory::HistoryReply messages, also those that are

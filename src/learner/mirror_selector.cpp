@@ -111,14 +111,14 @@ std::optional<TimePoint> MirrorSelector::get_confirmation_time() const {
   return latest;
 }
 
-uint64_t MirrorSelector::get_retained_seek_key() const {
+uint64_t MirrorSelector::get_lowest_value(uint64_t MirrorStatus::*field) const {
   uint64_t lowest = UINT64_MAX;
   for (const Mirror& mirror : mirrors_) {
     if (is_serving(mirror.connection)) {
-      lowest = std::min(lowest, mirror.connection.status.retained_seek_key);
+      lowest = std::min(lowest, mirror.connection.status.*field);
     }
   }
-  return lowest != UINT64_MAX ? lowest : status_.retained_seek_key;
+  return lowest != UINT64_MAX ? lowest : status_.*field;
 }
 
 void MirrorSelector::record_refusal(memory::ReadStatus status) {
@@ -139,11 +139,10 @@ void MirrorSelector::clear_refusals() {
 }
 
 bool MirrorSelector::is_out_of_retention() const {
-  const auto is_usable = [&](const Mirror& mirror) {
-    return rank_mirror(mirror) != Rank::kUnusable;
-  };
+  // One that cannot read its disk or its archive now is not down, and is asked again.
+  const auto may_serve = [&](const Mirror& mirror) { return can_answer(mirror); };
   return std::ranges::all_of(mirrors_, &Mirror::is_out_of_retention) ||
-         (host_.get_time() >= retention_deadline_ && std::ranges::none_of(mirrors_, is_usable));
+         (host_.get_time() >= retention_deadline_ && std::ranges::none_of(mirrors_, may_serve));
 }
 
 std::optional<MirrorId> MirrorSelector::find_possible_archive() const {
@@ -164,17 +163,20 @@ bool MirrorSelector::is_serving(const Connection& connection) const {
          connection.status.generation.statement.number == generation_->statement.number;
 }
 
-MirrorSelector::Rank MirrorSelector::rank_mirror(const Mirror& mirror) const {
+bool MirrorSelector::can_answer(const Mirror& mirror) const {
   const Connection& connection = mirror.connection;
-  const TimePoint now = host_.get_time();
   const bool is_silent =
       connection.is_request_pending &&
-      now - std::max(connection.input_time, connection.request_time) >= kSilenceTimeout;
-  if (is_silent || !is_serving(connection) || mirror.is_out_of_retention ||
-      now < mirror.retry_time) {
+      host_.get_time() - std::max(connection.input_time, connection.request_time) >=
+          kSilenceTimeout;
+  return !is_silent && is_serving(connection) && !mirror.is_out_of_retention;
+}
+
+MirrorSelector::Rank MirrorSelector::rank_mirror(const Mirror& mirror) const {
+  if (!can_answer(mirror) || host_.get_time() < mirror.retry_time) {
     return Rank::kUnusable;
   }
-  return connection.status.is_current ? Rank::kCurrent : Rank::kServing;
+  return mirror.connection.status.is_current ? Rank::kCurrent : Rank::kServing;
 }
 
 bool MirrorSelector::record_generation(const Connection& connection) {

@@ -39,9 +39,14 @@ class MirrorSelector {
   [[nodiscard]] wire::LinkId get_link() const { return selected_link_; }
   // The last status of a mirror while it was selected.
   [[nodiscard]] const MirrorStatus& get_status() const { return status_; }
-  // These two take the best value of the connected mirrors.
+  // These three take the best value of the connected mirrors.
   [[nodiscard]] std::optional<TimePoint> get_confirmation_time() const;
-  [[nodiscard]] uint64_t get_retained_seek_key() const;
+  [[nodiscard]] uint64_t get_retained_seek_key() const {
+    return get_lowest_value(&MirrorStatus::retained_seek_key);
+  }
+  [[nodiscard]] uint64_t get_expired_seek_key() const {
+    return get_lowest_value(&MirrorStatus::expired_seek_key);
+  }
 
   // The selected mirror has answered a read with `status`, which is not kOk.
   void record_refusal(memory::ReadStatus status);
@@ -85,7 +90,10 @@ class MirrorSelector {
   };
 
   [[nodiscard]] Mirror* find_mirror(wire::LinkId link);
+  [[nodiscard]] uint64_t get_lowest_value(uint64_t MirrorStatus::*field) const;
   [[nodiscard]] bool is_serving(const Connection& connection) const;
+  // Whether `mirror` serves, and has not refused the position for retention.
+  [[nodiscard]] bool can_answer(const Mirror& mirror) const;
   [[nodiscard]] Rank rank_mirror(const Mirror& mirror) const;
   [[nodiscard]] bool record_generation(const Connection& connection);
   // Returns the time of the next request.

@@ -74,6 +74,7 @@ void MirrorSource::resume_at(uint64_t batch_count) {
   delivered_count_ = batch_count;
   batches_.restart_at(batch_count);
   requests_.follow = {};
+  requests_.checkpoint_id = 0;
   selector_.clear_refusals();
 }
 
@@ -131,10 +132,19 @@ bool MirrorSource::apply_reply(const memory::CheckpointReply& reply, ByteView fr
   if (reply.certified && !decode_restore_point(reply)) {
     return false;
   }
-  requests_.checkpoint_id = 0;
-  checkpoint_frame_ = copy_bytes(frame);
-  checkpoint_frame_format_ = host_.get_link_format(selector_.get_link());
-  has_new_checkpoint_ = true;
+  const uint64_t batch_count = reply.certified ? reply.certified->checkpoint.batch_count : 0;
+  const bool precedes_gap = reply.retained_seek_key > 0;
+  if (!precedes_gap || fallback_batch_count_ < batch_count) {
+    checkpoint_frame_ = copy_bytes(frame);
+    checkpoint_frame_format_ = host_.get_link_format(selector_.get_link());
+    fallback_batch_count_ = precedes_gap ? std::optional(batch_count) : std::nullopt;
+  }
+  if (precedes_gap) {
+    record_refusal(memory::ReadStatus::kOutOfRetention);
+  } else {
+    requests_.checkpoint_id = 0;
+    has_new_checkpoint_ = true;
+  }
   return true;
 }
 
@@ -167,6 +177,11 @@ std::optional<memory::CheckpointReply> MirrorSource::read_checkpoint(
 void MirrorSource::restore_start() {
   if (find_generation() == nullptr) {
     return;
+  }
+  // The target can still precede the gap, since no mirror knows the slots between checkpoints.
+  if (fallback_batch_count_ && selector_.is_out_of_retention()) {
+    fallback_batch_count_.reset();
+    has_new_checkpoint_ = true;
   }
   RestorePoint point;
   if (const auto request =

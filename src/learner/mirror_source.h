@@ -57,6 +57,9 @@ class MirrorSource final : public LogSource {
   [[nodiscard]] uint64_t get_retained_seek_key() const override {
     return selector_.get_retained_seek_key();
   }
+  [[nodiscard]] uint64_t get_expired_seek_key() const override {
+    return selector_.get_expired_seek_key();
+  }
 
   [[nodiscard]] std::optional<memory::CheckpointReply> read_next_checkpoint(
       uint64_t min_batch_count) override;
@@ -116,6 +119,9 @@ class MirrorSource final : public LogSource {
   Bytes checkpoint_frame_;
   FormatLevel checkpoint_frame_format_ = 0;
   bool has_new_checkpoint_ = false;
+  // The batch count of that checkpoint, while it is kept only in case no mirror offers a start
+  // without a gap.
+  std::optional<uint64_t> fallback_batch_count_;
 
   std::optional<BarrierRound> barrier_round_;
   uint64_t last_started_barrier_ = 0;

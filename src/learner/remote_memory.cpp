@@ -153,12 +153,24 @@ bool RemoteMemory::is_storage_full() const {
 }
 
 uint64_t RemoteMemory::get_retained_seek_key() const {
+  return find_majority_start(select_nodes(&NodeView::is_active));
+}
+
+uint64_t RemoteMemory::get_expired_seek_key() const {
+  const uint64_t key = find_majority_start(select_nodes([](const NodeView& node) {
+    return node.is_active() && !node.get_table().health.can_retain_more;
+  }));
+  // A node's start is never before the end of the last lost range, whatever it has expired.
+  return key > generation_.statement.surviving_origin.last_slot ? key : 0;
+}
+
+uint64_t RemoteMemory::find_majority_start(NodeSet nodes) const {
   uint64_t highest_key = 0;
   for (const NodeView& view : views_) {
     const uint64_t key = view.get_table().retained_seek_key;
-    const NodeSet nodes = select_nodes(
+    const NodeSet later_nodes = select_nodes(
         [key](const NodeView& node) { return node.get_table().retained_seek_key >= key; });
-    if (nodes.count() >= config_.get_quorums().memory_majority) {
+    if ((nodes & later_nodes).count() >= config_.get_quorums().memory_majority) {
       highest_key = std::max(highest_key, key);
     }
   }

@@ -154,8 +154,11 @@ class RemoteMemory {
   [[nodiscard]] bool has_active_majority() const;
   // Whether full disks leave no memory majority that takes writes.
   [[nodiscard]] bool is_storage_full() const;
-  // The highest seek key up to which a memory majority has removed the history.
+  // The highest seek key up to which an active memory majority lacks history, for any cause.
   [[nodiscard]] uint64_t get_retained_seek_key() const;
+  // The same if the retention rule of those nodes is the cause, and otherwise 0. Only this value
+  // lets another store delete history.
+  [[nodiscard]] uint64_t get_expired_seek_key() const;
 
   // The history generation of the views. It is absent until a memory majority is active in one
   // generation, and constant afterwards.
@@ -205,6 +208,8 @@ class RemoteMemory {
   };
 
   [[nodiscard]] std::optional<MemoryNodeId> find_node(wire::LinkId link) const;
+  // The highest seek key that the history starts of a memory majority within `nodes` reach, or 0.
+  [[nodiscard]] uint64_t find_majority_start(NodeSet nodes) const;
   void dial_nodes();
   void send_frame(MemoryNodeId node, const FramesByFormat& frames);
   void record_payload_bytes(MemoryNodeId node, size_t byte_count);

@@ -322,6 +322,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
         context_.host.send(link, PingReply{ping.request_id, context_.host.get_wall_time(),
                                            Bytes(is_padded ? kReplyPaddingBytes : 0)});
       },
+      [&](const CheckpointRequest& read) { reads_.handle_request(link, sender.role, read); },
       [&](const auto& read) { reads_.handle_request(link, read); }};
   std::visit(handle, *request);
   return is_valid;

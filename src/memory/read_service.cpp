@@ -147,7 +147,8 @@ void ReadService::handle_request(wire::LinkId link, const ReadRequest& request) 
   }
 }
 
-void ReadService::handle_request(wire::LinkId link, const CheckpointRequest& request) {
+void ReadService::handle_request(wire::LinkId link, Role role, const CheckpointRequest& request) {
+  queues_[link].is_mirror = role == Role::kMirror;
   enqueue_request(link, request);
 }
 
@@ -284,6 +285,11 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
     return;
   }
   const Interval& interval = history.get_intervals()[candidate_count - 1];
+  if (request.selector == CheckpointSelector::kBatchCountAtLeast && queues_.at(link).is_mirror &&
+      history.find_gap({request.value, interval.batch_count})) {
+    context_.host.send(link, CheckpointReply{request.request_id, ReadStatus::kUnavailable});
+    return;
+  }
   // A gap, or a restart without any checkpoint, can hide one that is far closer to the target.
   const ControlState& control = context_.state.get_published_control();
   const bool may_lack_closer_checkpoint =

@@ -4,7 +4,8 @@
 // per link, of at most kMaxQueuedReads. A link has one disk read in flight, and none while its
 // backlog is high, so a reader gets history no faster than it consumes it.
 // If the checkpoint that kBatchCountAtLeast selects is unreadable, the reply has a checkpoint with
-// only its batch_count and seek_key, so that the reader can ask for the next one.
+// only its batch_count and seek_key, so that the reader can ask for the next one. A mirror gets
+// no answer from beyond a gap, which can hide an earlier checkpoint.
 // Thread: the memory node's.
 #pragma once
 
@@ -28,7 +29,7 @@ class ReadService {
 
   void handle_request(wire::LinkId link, const SummaryRequest& request);
   void handle_request(wire::LinkId link, const ReadRequest& request);
-  void handle_request(wire::LinkId link, const CheckpointRequest& request);
+  void handle_request(wire::LinkId link, Role role, const CheckpointRequest& request);
   void handle_request(wire::LinkId link, const HistoryRequest& request);
   // While `is_paced`, the link's reads of history yield to commits.
   void set_link_paced(wire::LinkId link, bool is_paced);
@@ -43,6 +44,8 @@ class ReadService {
   struct Queue {
     std::deque<QueuedRequest> requests;
     bool is_reading_disk = false;
+    // The reader takes a checkpoint after missing batches for the start of the history.
+    bool is_mirror = false;
     // The store's append position at the start of the last read of the history.
     std::optional<storage::Position> history_read_position;
   };

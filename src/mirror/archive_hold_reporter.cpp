@@ -26,18 +26,28 @@ bool ArchiveHoldReporter::handle_frame(const learner::RemoteMemory& nodes, wire:
   return true;
 }
 
-std::optional<uint64_t> ArchiveHoldReporter::find_promised_count(
-    const learner::RemoteMemory& nodes) const {
-  if (replied_nodes_.count() < nodes.get_config().get_quorums().memory_majority) {
-    return std::nullopt;
+ArchivePromise ArchiveHoldReporter::get_promise(const learner::RemoteMemory& nodes) const {
+  ArchivePromise promise{
+      .is_released = is_released(),
+      .is_confirmed = replied_nodes_.count() >= nodes.get_config().get_quorums().memory_majority};
+  // A node's hold of no batch may be the one that `add-mirror` has placed.
+  for (const std::optional<memory::ArchiveHold>& hold :
+       {store_->get_archive_watermark(),
+        nodes_hold_.batch_count > 0 ? std::optional(nodes_hold_) : std::nullopt}) {
+    if (hold && hold->mirror == hold_.mirror && hold->archive_number == hold_.archive_number) {
+      promise.watermark = std::max(promise.watermark, hold);
+    }
   }
-  return nodes_hold_.is_released ? 0 : nodes_hold_.batch_count;
+  return promise;
 }
 
-TimePoint ArchiveHoldReporter::poll(learner::RemoteMemory& nodes, uint64_t generation,
-                                    uint64_t watermark) {
-  hold_.generation = generation;
-  hold_.batch_count = watermark;
+TimePoint ArchiveHoldReporter::poll(learner::RemoteMemory& nodes,
+                                    std::optional<uint64_t> watermark) {
+  if (watermark) {
+    hold_.generation = store_->get_generation().statement.number;
+    hold_.batch_count = *watermark;
+    store_->raise_archive_watermark(hold_);
+  }
   if (nodes.get_time() >= next_report_time_) {
     next_report_time_ = nodes.get_time() + kReportInterval;
     nodes.set_standing_request(hold_);

@@ -1,25 +1,15 @@
 #include "mirror/archive_reads.h"
 
+#include "mirror/archive_junction.h"
+
 namespace fenceline::mirror {
 
 using archive::ArchiveReader;
 
-namespace {
-
-// A store without any checkpoint can be an unmounted directory, which proves no loss.
-Result<ArchiveReader> open_reader(archive::ObjectStore& objects,
-                                  const archive::GenerationObject& generation) {
-  return ArchiveReader::open_history(objects, generation).map_error([](Error error) {
-    error.code = error.code == ErrorCode::kNotFound ? ErrorCode::kUnavailable : error.code;
-    return error;
-  });
-}
-
-}  // namespace
-
 void ArchiveReads::read_batches(uint64_t first_batch,
                                 memory::RecordReader::ValueCallback callback) {
-  reads_.push_back({[first_batch](TaskState& state) { return copy_batches(state, first_batch); },
+  reads_.push_back({first_batch,
+                    [first_batch](TaskState& state) { return copy_batches(state, first_batch); },
                     [this, callback = std::move(callback)](const Result<>& result) {
                       callback(result.map([&] {
                         return memory::ValueRun{{state_->batches}, state_->batch_count};
@@ -30,7 +20,7 @@ void ArchiveReads::read_batches(uint64_t first_batch,
 void ArchiveReads::read_checkpoint(const memory::CheckpointRequest& request,
                                    memory::RecordReader::CheckpointCallback callback) {
   reads_.push_back(
-      {[request](TaskState& state) { return copy_checkpoint(state, request); },
+      {0, [request](TaskState& state) { return copy_checkpoint(state, request); },
        [this, callback = std::move(callback)](const Result<>& result) {
          callback(result.map([&] {
            return memory::StoredCheckpoint{state_->checkpoint.certified, state_->checkpoint.state};
@@ -52,6 +42,10 @@ TimePoint ArchiveReads::poll() {
     state_->generation.generation = store_.get_generation();
     state_->readers.clear();
   }
+  const memory::HistoryIndex& history = store_.get_history();
+  const memory::Interval& next = history.get_intervals()[std::min(
+      history.find_interval(reads_.front().first_batch), history.get_intervals().size() - 1)];
+  state_->junction = {next.batch_count, next.history_digest};
   has_started_read_ = true;
   state_->is_running = true;
   host_.run_in_background([state = state_, run = reads_.front().run] {
@@ -61,13 +55,31 @@ TimePoint ArchiveReads::poll() {
   return state_->is_running ? kNoDeadline : host_.get_time();
 }
 
+// A store without any checkpoint can be an unmounted directory, and a foreign one a mistyped
+// location. Neither proves a loss, so every error is kUnavailable.
+Result<ArchiveReader> ArchiveReads::open_reader(TaskState& state) {
+  const auto open = [&]() -> Result<ArchiveReader> {
+    FENCELINE_RETURN_IF_ERROR(
+        archive::check_store_cluster(*state.objects, state.generation.cluster_id));
+    Result<ArchiveReader> reader = ArchiveReader::open_history(*state.objects, state.generation);
+    if (reader && state.checked_junction != state.junction) {
+      FENCELINE_RETURN_IF_ERROR(check_junction(*reader, state.junction));
+      state.checked_junction = state.junction;
+    }
+    return reader;
+  };
+  return open().map_error([](const Error& error) {
+    return Error{ErrorCode::kUnavailable, error.message};
+  });
+}
+
 Result<> ArchiveReads::copy_batches(TaskState& state, uint64_t first_batch) {
   const auto loaded = std::ranges::find_if(
       state.readers, [&](const ArchiveReader& reader) { return reader.is_loaded(first_batch); });
   if (loaded != state.readers.end()) {
     state.readers.splice(state.readers.begin(), state.readers, loaded);
   } else {
-    Result<ArchiveReader> opened = open_reader(*state.objects, state.generation);
+    Result<ArchiveReader> opened = open_reader(state);
     FENCELINE_RETURN_IF_ERROR(opened);
     state.readers.push_front(std::move(*opened));
     if (state.readers.size() > kMaxReaderCount) {
@@ -88,7 +100,7 @@ Result<> ArchiveReads::copy_batches(TaskState& state, uint64_t first_batch) {
 }
 
 Result<> ArchiveReads::copy_checkpoint(TaskState& state, const memory::CheckpointRequest& request) {
-  Result<ArchiveReader> reader = open_reader(*state.objects, state.generation);
+  Result<ArchiveReader> reader = open_reader(state);
   FENCELINE_RETURN_IF_ERROR(reader);
   const bool is_by_key = request.selector == memory::CheckpointSelector::kSeekKeyAtMost;
   const auto name = reader->find_last_checkpoint([&](const archive::CheckpointName& found) {
@@ -107,6 +119,7 @@ Result<> ArchiveReads::classify_result() {
     return make_error(ErrorCode::kHistoryChanged, "the history generation ended during the read");
   }
   return state_->result.map_error([&](const Error& error) {
+    state_->checked_junction = {};
     if (std::exchange(logged_error_, error.message) != error.message) {
       host_.write_log(wire::LogLevel::kWarning,
                       "the archive cannot serve a subscriber: " + error.message);

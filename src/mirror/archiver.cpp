@@ -1,5 +1,7 @@
 #include "mirror/archiver.h"
 
+#include "mirror/archive_junction.h"
+
 namespace fenceline::mirror {
 namespace {
 
@@ -10,18 +12,39 @@ constexpr size_t kMaxArrivals = 1024;
 // Copying more at once would delay the consumers.
 constexpr size_t kMaxBytesPerPoll = kMiB;
 
-// The first checkpoint with more than `batch_count` batches, or null.
+bool is_readable(const memory::HistoryIndex& history, const Interval& interval) {
+  return !std::ranges::binary_search(history.get_lost_checkpoints(), interval.batch_count);
+}
+
+// The first readable checkpoint with more than `batch_count` batches, or null.
 const Interval* find_next_checkpoint(const memory::HistoryIndex& history, uint64_t batch_count) {
-  const size_t index = history.find_interval(batch_count);
-  return index < history.get_intervals().size() ? &history.get_intervals()[index] : nullptr;
+  for (const Interval& interval :
+       std::span(history.get_intervals()).subspan(history.find_interval(batch_count))) {
+    if (is_readable(history, interval)) {
+      return &interval;
+    }
+  }
+  return nullptr;
+}
+
+bool is_end_of_accepted_gap(const config::Generation& generation, uint64_t batch_count) {
+  const config::LostHistory lost_history(generation);
+  const config::LostRange* gap = lost_history.find_accepted_gap(batch_count - 1);
+  return gap != nullptr && gap->end.batch_count == batch_count;
+}
+
+tl::unexpected<Error> make_lost_objects_error(const std::string& location) {
+  return make_error(ErrorCode::kCorrupt,
+                    "{} lacks history that was archived; mount it or put its objects back. To "
+                    "continue without them, run `fenceline admin release-archive-hold`",
+                    location);
 }
 
 }  // namespace
 
-TimePoint Archiver::poll(std::span<const learner::NodeView> nodes,
-                         std::optional<uint64_t> promised_count) {
-  promised_count_ = promised_count;
-  for (const learner::NodeView& node : nodes) {
+TimePoint Archiver::poll(const learner::RemoteMemory& nodes, const ArchivePromise& promise) {
+  retained_seek_key_ = nodes.get_retained_seek_key();
+  for (const learner::NodeView& node : nodes.get_views()) {
     if (node.get_changes().size() > node_changes_.size()) {
       node_changes_ = node.get_changes();
     }
@@ -32,7 +55,12 @@ TimePoint Archiver::poll(std::span<const learner::NodeView> nodes,
     attempt_.reset();
     arrivals_.clear();
     watermark_ = {generation};
+    confirmed_watermark_.reset();
     archived_count_ = 0;
+  }
+  // The nodes' hold can precede the start of an attempt that did not know it.
+  if (attempt_ && !attempt_->promise.is_confirmed && promise.is_confirmed) {
+    attempt_.reset();
   }
   record_arrival();
   const bool is_idle = !*is_job_running_;
@@ -47,7 +75,7 @@ TimePoint Archiver::poll(std::span<const learner::NodeView> nodes,
   // Before its first checkpoint, a mirror does not know where its history starts.
   if (!attempt_ && is_idle && now >= retry_time_ && store_.get_batch_count() > 0 &&
       !store_.get_history().get_intervals().back().checkpoint_parts.is_empty()) {
-    open_archive();
+    open_archive(promise);
   }
   if (!attempt_) {
     return now < retry_time_ ? retry_time_ : kNoDeadline;
@@ -61,11 +89,6 @@ TimePoint Archiver::poll(std::span<const learner::NodeView> nodes,
     deadline = now;
   }
   return attempt_->running_step && !*is_job_running_ ? now : deadline;
-}
-
-uint64_t Archiver::get_watermark() const {
-  return watermark_.generation == store_.get_generation().statement.number ? watermark_.batch_count
-                                                                           : 0;
 }
 
 void Archiver::collect_metrics(Metrics& metrics) const {
@@ -91,15 +114,37 @@ void Archiver::record_arrival() {
   arrivals_.back().batch_count = batch_count;
 }
 
-void Archiver::open_archive() {
+void Archiver::open_archive(const ArchivePromise& promise) {
   attempt_ = std::make_shared<Attempt>();
   attempt_->job =
       std::make_shared<JobState>(JobState{{*objects_, cluster_id_, store_.get_generation()}});
-  start_job(Step::kOpen, [](JobState& job) {
-    return job.writer.write_generation()
-        .and_then([&] { return job.writer.find_last_checkpoint(); })
-        .map([&](const auto& last) { job.last_checkpoint = last; });
+  attempt_->promise = promise;
+  // A new hold covers all that the mirror stores. Without a known one, it saves its last batches.
+  const uint64_t max_batch_count = promise.watermark ? get_promised_count()
+                                   : promise.is_confirmed
+                                       ? store_.get_history().get_origin().batch_count
+                                       : archive::kMaxBatchCount;
+  start_job(Step::kOpen, [=, location = objects_->get_location()](JobState& job) -> Result<> {
+    FENCELINE_RETURN_IF_ERROR(job.writer.check_cluster());
+    const auto base = job.writer.find_last_checkpoint(max_batch_count);
+    FENCELINE_RETURN_IF_ERROR(base);
+    job.base = *base;
+    if (job.base || !promise.watermark || promise.is_released) {
+      return {};
+    }
+    // A restore can go back before the archive's start. Otherwise the location is probably a mount
+    // point without its mount, and writing on would split the history.
+    const Result<bool> is_abandoned =
+        max_batch_count < promise.watermark->batch_count ? job.writer.has_any_checkpoint() : false;
+    FENCELINE_RETURN_IF_ERROR(is_abandoned);
+    return *is_abandoned ? Result<>() : make_lost_objects_error(location);
   });
+}
+
+uint64_t Archiver::get_promised_count() const {
+  const memory::ArchiveHold hold = attempt_->promise.watermark.value_or(memory::ArchiveHold{});
+  return std::min(hold.batch_count,
+                  store_.get_generation().statement.get_shared_prefix(hold.generation).batch_count);
 }
 
 void Archiver::start_job(Step step, std::function<Result<>(JobState&)> run) {
@@ -118,14 +163,20 @@ Result<> Archiver::finish_job() {
   const Step step = *std::exchange(attempt.running_step, std::nullopt);
   FENCELINE_RETURN_IF_ERROR(job.result);
   if (step == Step::kOpen) {
-    return choose_start();
+    if (job.base || attempt.promise.is_confirmed) {
+      attempt.start_batch = job.base ? job.base->batch_count : 0;
+    } else {
+      attempt_.reset();
+      retry_time_ = host_.get_time() + kRetryDelay;
+    }
+    return {};
   }
   attempt.written_count = job.writer.get_batch_count();
   if (step == Step::kStart) {
     attempt.read_count = attempt.written_count;
     attempt.start_batch.reset();
-    if (job.follows_gap && config::LostHistory(store_.get_generation().statement)
-                                   .find_range(attempt.written_count - 1) == nullptr) {
+    if (job.follows_gap &&
+        !is_end_of_accepted_gap(store_.get_generation().statement, attempt.written_count)) {
       ++gap_count_;
       host_.write_log(wire::LogLevel::kError,
                       fmt::format("the archive has a gap up to slot {}, because the history was "
@@ -139,6 +190,9 @@ Result<> Archiver::finish_job() {
   const uint64_t generation = watermark_.generation;
   watermark_ = job.writer.get_last_checkpoint();
   watermark_.generation = generation;
+  if (attempt.promise.is_confirmed) {
+    confirmed_watermark_ = watermark_.batch_count;
+  }
   archived_count_ = attempt.written_count;
   while (!arrivals_.empty() && arrivals_.front().batch_count <= archived_count_) {
     arrivals_.pop_front();
@@ -146,27 +200,72 @@ Result<> Archiver::finish_job() {
   return {};
 }
 
-Result<> Archiver::choose_start() {
-  const uint64_t batch_count =
-      attempt_->job->last_checkpoint.value_or(archive::CheckpointName{}).batch_count;
+TimePoint Archiver::choose_start() {
   const memory::HistoryIndex& history = store_.get_history();
-  const bool is_empty = !attempt_->job->last_checkpoint;
-  if (is_empty && !promised_count_) {
-    attempt_.reset();
-    retry_time_ = host_.get_time() + kRetryDelay;
-    return {};
+  const std::optional<archive::CheckpointName> base = attempt_->job->base;
+  for (size_t count = history.find_interval(*attempt_->start_batch); count > 0; --count) {
+    const Interval& interval = history.get_intervals()[count - 1];
+    if (is_readable(history, interval)) {
+      read_checkpoint(interval);
+      return host_.get_time();
+    }
+    if (base && base->batch_count == interval.batch_count) {
+      start_writer({interval.batch_count, interval.history_digest}, interval.seek_key,
+                   [base, digest = interval.history_digest](archive::ArchiveWriter& writer) {
+                     return writer.resume_at(*base, digest).map([] { return false; });
+                   });
+      return kNoDeadline;
+    }
   }
-  // Writing on would split the history, if the location is a mount point without its mount.
-  if ((is_empty && *promised_count_ > 0) ||
-      batch_count < std::min(watermark_.batch_count, history.get_origin().batch_count)) {
-    return make_error(ErrorCode::kCorrupt,
-                      "{} lacks history that was archived; mount it or put its objects back. To "
-                      "continue without them, run `fenceline admin release-archive-hold` and "
-                      "restart the mirror",
-                      objects_->get_location());
+  const Interval* next = find_next_checkpoint(history, *attempt_->start_batch);
+  if (next == nullptr) {
+    return kNoDeadline;
   }
-  attempt_->start_batch = batch_count;
-  return {};
+  read_checkpoint(*next);
+  return host_.get_time();
+}
+
+void Archiver::start_writer(archive::Position position, uint64_t seek_key,
+                            std::function<Result<bool>(archive::ArchiveWriter&)> start) {
+  const Attempt& attempt = *attempt_;
+  // The archive is contiguous below this batch. A new one starts where the mirror does.
+  uint64_t first_batch = attempt.written_count;
+  if (const std::optional<archive::CheckpointName>& base = attempt.job->base) {
+    first_batch = std::max(first_batch, base->batch_count);
+  }
+  const bool is_new = !attempt.job->base && attempt.written_count == 0;
+  const uint64_t end_batch =
+      is_new || attempt.promise.is_released ? first_batch : position.batch_count;
+  const bool may_nodes_hold_gap = seek_key > retained_seek_key_;
+  start_job(
+      Step::kStart,
+      [=, promised_count = get_promised_count(), start = std::move(start), &objects = *objects_,
+       generation = archive::GenerationObject{cluster_id_, store_.get_generation()},
+       location = objects_->get_location()](JobState& job) -> Result<> {
+        const auto missing_batch = job.writer.find_missing_batch(first_batch, end_batch);
+        FENCELINE_RETURN_IF_ERROR(missing_batch);
+        if (*missing_batch && **missing_batch < promised_count) {
+          return make_lost_objects_error(location);
+        }
+        if (*missing_batch && may_nodes_hold_gap) {
+          return make_error(
+              ErrorCode::kUnavailable,
+              "{} and this mirror lack history up to slot {} that the memory nodes may "
+              "still hold; stop the mirror, move its data directory away and start it, "
+              "so that it copies that history. To continue with a gap, run `fenceline "
+              "admin release-archive-hold`",
+              location, seek_key);
+        }
+        if (job.base) {
+          Result<archive::ArchiveReader> reader =
+              archive::ArchiveReader::open_history(objects, generation);
+          FENCELINE_RETURN_IF_ERROR(reader);
+          FENCELINE_RETURN_IF_ERROR(check_junction(*reader, position));
+        }
+        return job.writer.put_generation()
+            .and_then([&] { return start(job.writer); })
+            .map([&](bool follows_gap) { job.follows_gap = follows_gap; });
+      });
 }
 
 TimePoint Archiver::start_next_job() {
@@ -176,21 +275,24 @@ TimePoint Archiver::start_next_job() {
     return kNoDeadline;
   }
   if (attempt.checkpoint) {
-    attempt.checkpoint->node_changes = node_changes_;
-    const bool is_start = attempt.start_batch.has_value();
-    start_job(is_start ? Step::kStart : Step::kWriteCheckpoint,
-              [is_start, object = *std::exchange(attempt.checkpoint, std::nullopt)](JobState& job) {
-                return is_start ? job.writer.start_at(object).map(
-                                      [&](bool follows_gap) { job.follows_gap = follows_gap; })
-                                : job.writer.write_checkpoint(object);
-              });
+    archive::CheckpointObject object = *std::exchange(attempt.checkpoint, std::nullopt);
+    object.node_changes = node_changes_;
+    if (attempt.start_batch) {
+      const memory::Checkpoint checkpoint = object.certified.checkpoint;
+      start_writer(archive::Position::create(checkpoint), checkpoint.seek_key,
+                   [object = std::move(object)](archive::ArchiveWriter& writer) {
+                     return writer.start_at(object);
+                   });
+    } else {
+      start_job(Step::kWriteCheckpoint, [object = std::move(object)](JobState& job) {
+        return job.writer.write_checkpoint(object).and_then(
+            [&] { return job.writer.put_generation(); });
+      });
+    }
     return kNoDeadline;
   }
   if (attempt.start_batch) {
-    read_checkpoint(
-        history
-            .get_intervals()[std::max<size_t>(history.find_interval(*attempt.start_batch), 1) - 1]);
-    return host_.get_time();
+    return choose_start();
   }
   if (const Interval* next = find_next_checkpoint(history, watermark_.batch_count);
       next != nullptr && next->batch_count <= attempt.written_count) {

@@ -1,9 +1,9 @@
 // Copies a mirror's history to its archive. It fills one segment while a background task writes the
-// previous one. After any failure it starts again from the archive's last checkpoint, as it does
-// after a restart.
+// previous one. After any failure it starts again from its hold's last watermark, as it does after
+// a restart, and skips what another writer has stored since.
 //
-// Invariant: the archive holds every batch from its start to get_watermark(), except those that
-// the mirror never had or that a released hold gave up. Each such gap is logged and counted.
+// Invariant: the archive holds every batch from its start to find_watermark(), except those that
+// the memory nodes lack too or that a released hold gave up. Each such gap is logged and counted.
 // Limit: two segments and one checkpoint are in RAM, however far the archive is behind.
 // Thread: the mirror's.
 #pragma once
@@ -12,8 +12,7 @@
 #include <deque>
 
 #include "archive/archive_writer.h"
-#include "learner/node_view.h"
-#include "mirror/mirror_store.h"
+#include "mirror/archive_hold_reporter.h"
 #include "wire/endpoint.h"
 
 namespace fenceline::mirror {
@@ -29,11 +28,12 @@ class Archiver {
            std::shared_ptr<archive::ObjectStore> objects)
       : host_(host), cluster_id_(cluster_id), store_(store), objects_(std::move(objects)) {}
 
-  // `nodes` supply the replacements that go into the checkpoints' objects. An empty archive is
-  // started only if `promised_count`, as in ArchiveHoldReporter, is 0.
-  TimePoint poll(std::span<const learner::NodeView> nodes, std::optional<uint64_t> promised_count);
-  // The batch count of the last archived checkpoint of the store's generation.
-  [[nodiscard]] uint64_t get_watermark() const;
+  // `nodes` supply the replacements that go into the checkpoints' objects. Nothing is written to
+  // an archive that lacks what `promise` names.
+  TimePoint poll(const learner::RemoteMemory& nodes, const ArchivePromise& promise);
+  // The batch count of the last archived checkpoint, once the archive of the store's generation is
+  // known to continue a confirmed promise. Call it directly after poll.
+  [[nodiscard]] std::optional<uint64_t> find_watermark() const { return confirmed_watermark_; }
   // Whether the archive has opened, and the checkpoint at which it continues is not yet stored.
   [[nodiscard]] bool is_starting() const { return attempt_ && attempt_->start_batch; }
   void collect_metrics(Metrics& metrics) const;
@@ -45,7 +45,8 @@ class Archiver {
   struct JobState {
     archive::ArchiveWriter writer;
     Result<> result;
-    std::optional<archive::CheckpointName> last_checkpoint;
+    // The archive's last checkpoint up to the watermark from which the attempt continues.
+    std::optional<archive::CheckpointName> base;
     bool follows_gap = false;
     Bytes segment;
   };
@@ -53,6 +54,8 @@ class Archiver {
   // One attempt, from the opening of the archive to a failure or a change of generation.
   struct Attempt {
     std::shared_ptr<JobState> job;
+    // As it was at the opening.
+    ArchivePromise promise;
     std::optional<Step> running_step;
     // While the writer has no position: it starts at the last checkpoint up to this batch count.
     std::optional<uint64_t> start_batch;
@@ -74,10 +77,16 @@ class Archiver {
   };
 
   void record_arrival();
-  void open_archive();
+  void open_archive(const ArchivePromise& promise);
   void start_job(Step step, std::function<Result<>(JobState&)> run);
   [[nodiscard]] Result<> finish_job();
-  [[nodiscard]] Result<> choose_start();
+  // The batches of the store's generation that the attempt's promise covers.
+  [[nodiscard]] uint64_t get_promised_count() const;
+  // Starts the writer at a checkpoint, unless that would leave an avoidable gap before it or
+  // continue another history.
+  void start_writer(archive::Position position, uint64_t seek_key,
+                    std::function<Result<bool>(archive::ArchiveWriter&)> start);
+  [[nodiscard]] TimePoint choose_start();
   // Returns when it has more to do, if no job or read ends before.
   TimePoint start_next_job();
   void read_batches();
@@ -94,10 +103,12 @@ class Archiver {
   // Callbacks of the store hold a weak pointer.
   std::shared_ptr<Attempt> attempt_;
   std::vector<memory::NodeChange> node_changes_;
-  std::optional<uint64_t> promised_count_;
+  // As RemoteMemory::get_retained_seek_key.
+  uint64_t retained_seek_key_ = 0;
   TimePoint retry_time_;
   // Its generation is the one in which it was passed.
   archive::CheckpointName watermark_;
+  std::optional<uint64_t> confirmed_watermark_;
   uint64_t archived_count_ = 0;
   // Of the batches that are not archived. The last one absorbs further arrivals at kMaxArrivals.
   std::deque<Arrival> arrivals_;

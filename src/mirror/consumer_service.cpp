@@ -23,27 +23,49 @@ ReadStatus get_read_status(const Error& error) {
                                                   : ReadStatus::kUnavailable;
 }
 
+// If a gap can lie between the checkpoint at `batch_count` and the target of `request`, the seek
+// key of the first checkpoint after that target. Otherwise 0.
+uint64_t find_gap_end(const memory::HistoryIndex& history, uint64_t batch_count,
+                      const memory::CheckpointRequest& request) {
+  const std::vector<memory::Interval>& intervals = history.get_intervals();
+  const size_t next_index = memory::count_candidates(history, request);
+  const memory::Interval& next = intervals[std::min(next_index, intervals.size() - 1)];
+  const bool has_gap = request.selector != memory::CheckpointSelector::kBatchCountAtLeast &&
+                       history.find_gap({batch_count, next.batch_count});
+  return has_gap ? next.seek_key : 0;
+}
+
 }  // namespace
 
 void ConsumerService::add_link(wire::LinkId link, Role role) {
-  if (consumers_.size() < kMaxConsumerCount) {
-    consumers_[link] = {.role = role, .drain_time = host_.get_time()};
+  if (role != Role::kSubscriber) {
+    admit_consumer(link, role);
+  } else if (idle_links_.size() < max_idle_link_count_) {
+    idle_links_.insert(link);
   } else {
-    ++excess_link_count_;
-    host_.close_link(link);
+    refuse_link(link);
   }
+}
+
+void ConsumerService::remove_link(wire::LinkId link) {
+  consumers_.erase(link);
+  idle_links_.erase(link);
 }
 
 void ConsumerService::close_links() {
   for (const auto& [link, consumer] : std::exchange(consumers_, {})) {
-    host_.close_link(link);
+    close_link_(link);
   }
+  std::ranges::for_each(std::exchange(idle_links_, {}), close_link_);
 }
 
 bool ConsumerService::handle_frame(wire::LinkId link, ByteView frame, learner::LogSource& source) {
-  const auto found = consumers_.find(link);
   const auto request =
       wire::decode_message<learner::MirrorRequest>(frame, host_.get_link_format(link));
+  if (request && idle_links_.erase(link) > 0 && !admit_consumer(link, Role::kSubscriber)) {
+    return true;
+  }
+  const auto found = consumers_.find(link);
   if (found == consumers_.end() || !request) {
     return false;
   }
@@ -81,16 +103,19 @@ TimePoint ConsumerService::poll(const learner::LogSource& source, const Freshnes
   for (auto& [link, consumer] : consumers_) {
     if (consumer.needs_status && has_room(link)) {
       consumer.needs_status = false;
-      send_status(link, freshness);
+      send_status(link, source, freshness);
     }
     if (consumer.needs_summary && has_room(link)) {
       consumer.needs_summary = false;
       consumer.summary_generation = store_.get_generation().statement.number;
       host_.send(link, store_.summarize_history());
     }
-    if (consumer.summary_generation
-            ? consumer.summary_generation != store_.get_generation().statement.number
-            : !freshness.confirmation_age) {
+    if (consumer.summary_generation &&
+        consumer.summary_generation != store_.get_generation().statement.number) {
+      refuse_reads(link, consumer);
+      continue;
+    }
+    if (!consumer.summary_generation && !freshness.confirmation_age) {
       continue;
     }
     if (consumer.barrier && source.has_passed_barrier(consumer.barrier->source_barrier) &&
@@ -118,7 +143,23 @@ void ConsumerService::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("served_history_bytes_total", served_bytes_);
 }
 
-void ConsumerService::send_status(wire::LinkId link, const Freshness& freshness) {
+bool ConsumerService::admit_consumer(wire::LinkId link, Role role) {
+  const auto has_role = [role](const auto& entry) { return entry.second.role == role; };
+  if (std::cmp_greater_equal(std::ranges::count_if(consumers_, has_role), kMaxConsumerCount)) {
+    refuse_link(link);
+    return false;
+  }
+  consumers_[link] = {.role = role, .drain_time = host_.get_time()};
+  return true;
+}
+
+void ConsumerService::refuse_link(wire::LinkId link) {
+  ++excess_link_count_;
+  close_link_(link);
+}
+
+void ConsumerService::send_status(wire::LinkId link, const learner::LogSource& source,
+                                  const Freshness& freshness) {
   host_.send(link,
              learner::MirrorStatus{
                  .generation = store_.get_generation(),
@@ -126,7 +167,22 @@ void ConsumerService::send_status(wire::LinkId link, const Freshness& freshness)
                  .is_current = freshness.is_current,
                  .batch_count = store_.get_batch_count(),
                  .checkpoint_batch_count = store_.get_history().get_intervals().back().batch_count,
-                 .retained_seek_key = store_.get_retained_seek_key()});
+                 .retained_seek_key = store_.get_retained_seek_key(),
+                 .expired_seek_key = std::min(source.get_expired_seek_key(),
+                                              store_.get_history().get_expired_seek_key())});
+}
+
+void ConsumerService::refuse_reads(wire::LinkId link, Consumer& consumer) {
+  if (consumer.is_reading || !has_room(link)) {
+    return;
+  }
+  if (const auto request = std::exchange(consumer.checkpoint_request, std::nullopt)) {
+    host_.send(link, memory::CheckpointReply{request->request_id, ReadStatus::kUnavailable});
+  }
+  if (const std::optional<Stream> stream = std::exchange(consumer.stream, std::nullopt)) {
+    host_.send(link, memory::HistoryReply{stream->request.request_id, ReadStatus::kUnavailable,
+                                          stream->request.first_batch});
+  }
 }
 
 void ConsumerService::start_history_read(wire::LinkId link, Consumer& consumer,
@@ -211,19 +267,20 @@ void ConsumerService::finish_batch_read(wire::LinkId link, learner::FollowReques
 }
 
 void ConsumerService::send_checkpoint(wire::LinkId link, Consumer& consumer, bool is_current) {
-  if (checkpoint_read_count_ >= kMaxCheckpointReads ||
-      total_backlog_bytes_ > max_total_backlog_bytes_ || !has_room(link)) {
+  const memory::CheckpointRequest request = *consumer.checkpoint_request;
+  const bool is_retained = memory::count_candidates(store_.get_history(), request) > 0;
+  const bool is_from_archive = !is_retained && can_read_archive(consumer);
+  size_t& read_count = is_from_archive ? archive_read_count_ : store_read_count_;
+  if (read_count >= kMaxCheckpointReads || total_backlog_bytes_ > max_total_backlog_bytes_ ||
+      !has_room(link)) {
     return;
   }
-  const std::optional<size_t> index = select_checkpoint(*consumer.checkpoint_request, is_current);
+  const std::optional<size_t> index = select_checkpoint(request, is_current);
   if (!index) {
     return;
   }
-  const memory::CheckpointRequest request =
-      *std::exchange(consumer.checkpoint_request, std::nullopt);
+  consumer.checkpoint_request.reset();
   const std::vector<memory::Interval>& intervals = store_.get_history().get_intervals();
-  const bool is_retained = memory::count_candidates(store_.get_history(), request) > 0;
-  const bool is_from_archive = !is_retained && can_read_archive(consumer);
   if (*index >= intervals.size() && !is_from_archive) {
     host_.send(link, memory::CheckpointReply{
                          request.request_id,
@@ -231,7 +288,7 @@ void ConsumerService::send_checkpoint(wire::LinkId link, Consumer& consumer, boo
     return;
   }
   consumer.is_reading = true;
-  ++checkpoint_read_count_;
+  ++read_count;
   const auto finish = std::bind_front(&ConsumerService::finish_checkpoint_read, this, link, request,
                                       is_from_archive);
   is_from_archive ? archive_->read_checkpoint(request, finish)
@@ -242,7 +299,7 @@ void ConsumerService::finish_checkpoint_read(wire::LinkId link,
                                              const memory::CheckpointRequest& request,
                                              bool is_from_archive,
                                              const Result<memory::StoredCheckpoint>& stored) {
-  --checkpoint_read_count_;
+  --(is_from_archive ? archive_read_count_ : store_read_count_);
   Consumer* reader = finish_read(link);
   if (reader == nullptr) {
     return;
@@ -256,11 +313,13 @@ void ConsumerService::finish_checkpoint_read(wire::LinkId link,
     reader->checkpoint_request = reader->checkpoint_request.value_or(request);
     return;
   }
-  const bool is_empty = stored->certified.checkpoint.batch_count == 0;
+  const uint64_t batch_count = stored->certified.checkpoint.batch_count;
+  const bool is_empty = batch_count == 0;
   host_.send(link,
              memory::CheckpointReply{request.request_id, ReadStatus::kOk,
                                      is_empty ? std::nullopt : std::optional(stored->certified),
-                                     is_empty ? ByteView() : stored->state});
+                                     is_empty ? ByteView() : stored->state,
+                                     find_gap_end(store_.get_history(), batch_count, request)});
   total_backlog_bytes_ += stored->state.size();
 }
 
@@ -331,7 +390,7 @@ void ConsumerService::measure_backlogs() {
     }
     total_backlog_bytes_ -= consumer.backlog_bytes;
     ++stalled_link_count_;
-    host_.close_link(link);
+    close_link_(link);
     return true;
   });
 }

@@ -2,11 +2,16 @@
 //
 // Invariant: a consumer is a position and at most one request of each type. It gets more output
 // only while its link has nearly none queued, so a slow one costs kMaxBurstBytes and delays no
-// other. Limits: kMaxConsumerCount links. Above kMaxTotalBacklogBytes, checkpoints wait and links
-// that have stopped reading are closed. Thread: the mirror's.
+// other.
+// Limits: kMaxConsumerCount links for each role, so that no subscriber locks out the operator or a
+// server. A subscriber's link counts from its first request; one that only watches for a promotion
+// sends none. Above kMaxTotalBacklogBytes, checkpoints wait and links that have stopped reading are
+// closed.
+// Thread: the mirror's.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "learner/log_source.h"
 #include "learner/mirror_protocol.h"
@@ -28,16 +33,25 @@ class ConsumerService {
   static constexpr size_t kMaxBurstBytes = 256 * kKiB;
   static constexpr size_t kMaxTotalBacklogBytes = 64 * kMiB;
   static constexpr Duration kStallTimeout = std::chrono::seconds(2);
+  // Every consumer of every mirror watches each mirror of a standby.
+  static constexpr size_t kMaxIdleLinkCount = kMaxMirrorCount * kMaxConsumerCount;
 
-  ConsumerService(wire::Host& host, MirrorStore& store, size_t max_total_backlog_bytes)
-      : host_(host), store_(store), max_total_backlog_bytes_(max_total_backlog_bytes) {}
+  // The service closes links with `close_link`, which must not call back into it.
+  ConsumerService(wire::Host& host, MirrorStore& store, size_t max_total_backlog_bytes,
+                  size_t max_idle_link_count, std::function<void(wire::LinkId)> close_link)
+      : host_(host),
+        store_(store),
+        max_total_backlog_bytes_(max_total_backlog_bytes),
+        max_idle_link_count_(max_idle_link_count),
+        close_link_(std::move(close_link)) {}
 
   // Subscribers then get from `objects` what the store lacks. A new mirror would copy all of it.
-  void add_archive(std::shared_ptr<archive::ObjectStore> objects) {
-    archive_.emplace(host_, store_, std::move(objects));
+  void add_archive(const config::ClusterId& cluster_id,
+                   std::shared_ptr<archive::ObjectStore> objects) {
+    archive_.emplace(host_, cluster_id, store_, std::move(objects));
   }
   void add_link(wire::LinkId link, Role role);
-  void remove_link(wire::LinkId link) { consumers_.erase(link); }
+  void remove_link(wire::LinkId link);
   void close_links();
   // Barriers start at `source`. Returns false if `frame` is no request of a consumer.
   [[nodiscard]] bool handle_frame(wire::LinkId link, ByteView frame, learner::LogSource& source);
@@ -78,7 +92,12 @@ class ConsumerService {
   [[nodiscard]] bool has_room(wire::LinkId link) const {
     return host_.get_backlog_bytes(link) < kIdleBacklogBytes;
   }
-  void send_status(wire::LinkId link, const Freshness& freshness);
+  // Closes `link` and returns false if `role` is at its limit.
+  bool admit_consumer(wire::LinkId link, Role role);
+  void refuse_link(wire::LinkId link);
+  void send_status(wire::LinkId link, const learner::LogSource& source, const Freshness& freshness);
+  // Ends the reads of a link whose summary is of an earlier generation.
+  void refuse_reads(wire::LinkId link, Consumer& consumer);
   void start_history_read(wire::LinkId link, Consumer& consumer,
                           const memory::HistoryRequest& request);
   // Returns when the consumer can next be sent batches.
@@ -104,8 +123,14 @@ class ConsumerService {
   MirrorStore& store_;
   std::optional<ArchiveReads> archive_;
   size_t max_total_backlog_bytes_;
+  size_t max_idle_link_count_;
+  std::function<void(wire::LinkId)> close_link_;
   std::map<wire::LinkId, Consumer> consumers_;
-  size_t checkpoint_read_count_ = 0;
+  // Of subscribers that have sent no request.
+  std::set<wire::LinkId> idle_links_;
+  // The reads of checkpoints that are in progress. Those of the archive can hang.
+  size_t store_read_count_ = 0;
+  size_t archive_read_count_ = 0;
   // The last measurement, plus the checkpoints that were sent since.
   size_t total_backlog_bytes_ = 0;
   TimePoint next_measurement_time_;

@@ -33,15 +33,16 @@ MirrorCore::MirrorCore(wire::Host& host, const config::ClusterConfig& config, Mi
       id_(id),
       own_config_(config.mirrors.at(id)),
       store_(std::move(store)),
-      consumers_(host, *store_, limits.max_total_backlog_bytes),
-      hold_reporter_(id, own_config_.archive_number),
+      consumers_(host, *store_, limits.max_total_backlog_bytes, limits.max_idle_link_count,
+                 std::bind_front(&MirrorCore::close_incoming_link, this)),
+      hold_reporter_(id, own_config_.archive_number, *store_),
       watcher_(host, config_, Role::kMemoryNode,
                std::bind_front(&MirrorCore::follow_promotion, this)) {
   // The cluster file can predate the promotion.
   config_.record_membership(
       config::get_generation_membership(store_->get_generation().statement.number));
   if (archive) {
-    consumers_.add_archive(archive);
+    consumers_.add_archive(config.id, archive);
     archiver_.emplace(host, config.id, *store_, std::move(archive));
     store_->set_held_batch(0);
   }
@@ -95,17 +96,17 @@ void MirrorCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing)
   if (is_outgoing && peer.role == Role::kOtherSite) {
     watcher_.on_link_up(link, peer, is_outgoing);
   } else if (is_outgoing) {
-    source_->on_link_up(link, peer, is_outgoing);
-    if (peer.role == Role::kMemoryNode && config_.get_config().is_standby_mirror(id_)) {
-      host_.send(link, memory::make_standby_contacts(config_.get_config()));
+    if (!announcer_.owns_peer(peer)) {
+      source_->on_link_up(link, peer, is_outgoing);
     }
+    announcer_.add_link(link, peer);
   } else if (peer.role != Role::kReplica) {
     // A replica's key can ask for the status, but a liar must not take the consumers' capacity.
     fence_.add_link(link, peer);
+    access_.add_link(link, peer);
     if (peer.role != Role::kOtherSite) {
       consumers_.add_link(link, peer.role);
     }
-    access_.add_link(link, peer);
   }
 }
 
@@ -113,12 +114,13 @@ void MirrorCore::on_link_down(wire::LinkId link) {
   source_->on_link_down(link);
   consumers_.remove_link(link);
   fence_.remove_link(link);
+  announcer_.remove_link(link);
   watcher_.on_link_down(link);
   access_.remove_link(link);
 }
 
 void MirrorCore::on_connect_failed(Principal peer, const Error& /*error*/) {
-  if (peer.role != Role::kOtherSite) {
+  if (peer.role != Role::kOtherSite && !announcer_.owns_peer(peer)) {
     source_->on_connect_failed(peer);
   }
 }
@@ -126,6 +128,8 @@ void MirrorCore::on_connect_failed(Principal peer, const Error& /*error*/) {
 void MirrorCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
   if (peer.role == Role::kOtherSite) {
     watcher_.on_unexpected_key(peer, key);
+  } else if (announcer_.owns_peer(peer)) {
+    announcer_.follow_replacement(peer, key);
   } else {
     source_->on_unexpected_key(peer, key);
   }
@@ -167,6 +171,7 @@ void MirrorCore::apply_access_list(const config::SignedAccessList& list) {
 TimePoint MirrorCore::poll() {
   const TimePoint now = host_.get_time();
   watcher_.poll();
+  announcer_.follow_config();
   follow_generation();
   const bool was_backlogged = store_->is_backlogged();
   source_->set_paused(state_ != State::kFollowing || was_backlogged);
@@ -203,6 +208,12 @@ void MirrorCore::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("rejected_frames_total", rejected_frame_count_, {"layer", "consumer"});
 }
 
+void MirrorCore::close_incoming_link(wire::LinkId link) {
+  host_.close_link(link);
+  fence_.remove_link(link);
+  access_.remove_link(link);
+}
+
 void MirrorCore::create_source() {
   learner::LearnerListener& listener = *this;
   const config::ClusterConfig& config = config_.get_config();
@@ -231,6 +242,7 @@ void MirrorCore::create_source() {
 void MirrorCore::replace_source() {
   state_ = State::kConnecting;
   next_checkpoint_.reset();
+  hold_reporter_ = {id_, own_config_.archive_number, *store_};
   consumers_.close_links();
   source_->close_links();
   create_source();
@@ -242,7 +254,6 @@ void MirrorCore::follow_promotion(const config::SignedGeneration* promotion) {
   if (promotion != nullptr) {
     fence_.record_generation(*promotion);
   }
-  hold_reporter_ = {id_, own_config_.archive_number};
   learner::disconnect_memory_nodes(host_);
   replace_source();
 }
@@ -318,12 +329,12 @@ TimePoint MirrorCore::poll_archive() {
     return kNoDeadline;
   }
   learner::RemoteMemory& nodes = source_->find_memory_client()->get_remote();
-  const TimePoint deadline =
-      archiver_->poll(nodes.get_views(), hold_reporter_.find_promised_count(nodes));
-  const TimePoint report_time = hold_reporter_.poll(
-      nodes, store_->get_generation().statement.number, archiver_->get_watermark());
+  const TimePoint deadline = archiver_->poll(nodes, hold_reporter_.get_promise(nodes));
+  const std::optional<uint64_t> watermark = archiver_->find_watermark();
+  const TimePoint report_time = hold_reporter_.poll(nodes, watermark);
+  const uint64_t held_batch = hold_reporter_.is_released() ? UINT64_MAX : watermark.value_or(0);
   // A released hold returns only once the start is archived, and that must not expire meanwhile.
-  store_->set_held_batch(archiver_->is_starting() ? 0 : hold_reporter_.get_held_batch());
+  store_->set_held_batch(archiver_->is_starting() ? 0 : held_batch);
   return std::min(deadline, report_time);
 }
 
@@ -335,15 +346,29 @@ void MirrorCore::apply_retention() {
   }
   next_retention_time_ = host_.get_time() + kRetentionInterval;
   const memory::RetentionRule rule{own_config_.retention_max_bytes, own_config_.retention_max_age};
-  if (rule != memory::RetentionRule{}) {
+  if (rule == memory::RetentionRule{}) {
+    store_->expire_through(source_->get_expired_seek_key());
+  } else if (!poll_backfill()) {
     store_->apply_retention(rule, host_.get_wall_time());
-    return;
   }
-  // The source's history also starts after a loss. The mirror may then have the only copy.
-  const uint64_t seek_key = source_->get_retained_seek_key();
-  if (seek_key > store_->get_generation().statement.surviving_origin.last_slot) {
-    store_->expire_through(seek_key);
+}
+
+bool MirrorCore::poll_backfill() {
+  const uint64_t generation = store_->get_generation().statement.number;
+  learner::MemoryClient* memory = source_->find_memory_client();
+  if (memory == nullptr || generation == backfilled_generation_) {
+    return false;
   }
+  const learner::NodeSet healthy_nodes = memory->get_remote().select_nodes(
+      [](const learner::NodeView& node) { return node.get_table().health.is_healthy; });
+  if (healthy_nodes.count() >= config_.get_config().get_quorums().memory_majority) {
+    backfilled_generation_ = generation;
+  } else if (std::exchange(logged_backfill_generation_, generation) != generation) {
+    host_.write_log(wire::LogLevel::kInfo,
+                    "the mirror's own limits wait until a majority of the memory nodes is healthy, "
+                    "because those may still copy history from it");
+  }
+  return generation != backfilled_generation_;
 }
 
 void MirrorCore::poll_lag_probe() {
@@ -393,6 +418,12 @@ void MirrorCore::on_learner_error(const Error& error) {
   FENCELINE_CHECK(error.code == ErrorCode::kOutOfRetention ||
                   error.code == ErrorCode::kUnavailable);
   state_ = State::kSkipping;
+  // It was not chosen as the source's start.
+  next_checkpoint_.reset();
+  host_.write_log(wire::LogLevel::kInfo,
+                  fmt::format("the source lacks batch {}; waiting for its next checkpoint, which a "
+                              "memory node states only once it has copied the history there",
+                              store_->get_batch_count() + 1));
 }
 
 }  // namespace fenceline::mirror

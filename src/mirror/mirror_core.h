@@ -13,13 +13,15 @@
 #include "mirror/archiver.h"
 #include "mirror/consumer_service.h"
 #include "mirror/site_fence.h"
+#include "mirror/standby_announcer.h"
 
 namespace fenceline::mirror {
 
-// The simulator lowers these.
+// The simulator lowers these, and the process the last one if it has few descriptors.
 struct MirrorLimits {
   size_t cache_bytes = MirrorStore::kCacheBytes;
   size_t max_total_backlog_bytes = ConsumerService::kMaxTotalBacklogBytes;
+  size_t max_idle_link_count = ConsumerService::kMaxIdleLinkCount;
 };
 
 class MirrorCore final : public wire::Endpoint, private learner::LearnerListener {
@@ -75,6 +77,7 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
              std::unique_ptr<MirrorStore> store, std::shared_ptr<archive::ObjectStore> archive,
              const MirrorLimits& limits);
 
+  void close_incoming_link(wire::LinkId link);
   void create_source();
   void replace_source();
   void follow_promotion(const config::SignedGeneration* promotion);
@@ -83,6 +86,8 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   void copy_checkpoints();
   TimePoint poll_archive();
   void apply_retention();
+  // Whether the memory nodes may still have to copy the history of a new generation from here.
+  [[nodiscard]] bool poll_backfill();
   void poll_lag_probe();
   // How long ago the newest batch that the mirror may lack was decided, rounded up.
   [[nodiscard]] Duration get_lag() const;
@@ -106,6 +111,7 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   ArchiveHoldReporter hold_reporter_;
   SiteFence fence_{host_, *store_};
   learner::PromotionWatcher watcher_;
+  StandbyAnnouncer announcer_{host_, config_, id_, !own_config_.upstream_ids.empty()};
   std::unique_ptr<learner::LogSource> source_;
   State state_ = State::kConnecting;
   // It views the source's buffer, and waits for its batches or for the disk.
@@ -113,6 +119,9 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   LagProbe lag_probe_{.start_time = host_.get_time()};
   Freshness freshness_;
   TimePoint next_retention_time_;
+  // The latest generation in which a memory majority was seen with its whole history.
+  uint64_t backfilled_generation_ = 0;
+  uint64_t logged_backfill_generation_ = 0;
   bool has_logged_earlier_source_ = false;
   uint64_t rejected_frame_count_ = 0;
 };

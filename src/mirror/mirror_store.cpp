@@ -194,6 +194,15 @@ void MirrorStore::raise_fence(uint32_t membership) {
   fence_version_ = pending_snapshot_->version;
 }
 
+void MirrorStore::raise_archive_watermark(const memory::ArchiveHold& watermark) {
+  // The snapshot of the next checkpoint is soon enough for a later watermark of the same archive.
+  if (!archive_watermark_ || archive_watermark_->archive_number != watermark.archive_number) {
+    archive_watermark_ = watermark;
+    saved_history_version_ = UINT64_MAX;
+  }
+  archive_watermark_ = std::max(*archive_watermark_, watermark);
+}
+
 void MirrorStore::set_held_batch(uint64_t batch) {
   held_batch_ = batch;
   history_.set_held_batch(batch);
@@ -204,8 +213,12 @@ void MirrorStore::apply_retention(const memory::RetentionRule& rule, WallTime no
 }
 
 void MirrorStore::expire_through(uint64_t seek_key) {
-  if (const size_t count = history_.find_interval_by_key(seek_key); count > 0) {
-    history_.expire_before(std::min(history_.get_intervals()[count - 1].batch_count, held_batch_));
+  // Later checkpoints with the same key can follow batches without a slot that the rule keeps.
+  const std::vector<Interval>& intervals = history_.get_intervals();
+  const size_t count = std::min(history_.find_interval_by_key(seek_key - 1) + 1,
+                                history_.find_interval_by_key(seek_key));
+  if (seek_key > 0 && count > 0) {
+    history_.expire_before(intervals[count - 1].batch_count);
   }
 }
 
@@ -261,7 +274,8 @@ Result<> MirrorStore::load_state() {
     const std::optional<memory::NodeRecord> record = memory::decode_record(stored.payload);
     if (!record) {
       result = make_format_error(fmt::format("the record at position {}", stored.position));
-    } else if (stored.position >= snapshot_position) {
+    } else if (stored.position >= snapshot_position ||
+               std::holds_alternative<memory::ControlState>(*record)) {
       apply_record(*record, stored.position);
     }
   }));
@@ -279,10 +293,15 @@ std::optional<storage::Position> MirrorStore::write_record(const memory::NodeRec
                                                            storage::AppendPriority priority) {
   record_buffer_.clear();
   memory::append_stored(record_buffer_, store_.get_format(), record);
-  const std::optional<storage::Position> position =
-      record_buffer_.size() <= store_.get_max_payload_bytes()
-          ? store_.append({record_buffer_}, priority)
-          : std::nullopt;
+  if (record_buffer_.size() > store_.get_max_payload_bytes()) {
+    exit_with_error(
+        fmt::format("a record of {} bytes exceeds the limit of {} bytes that follows from the "
+                    "segment_bytes with which the mirror's data directory was created; give this "
+                    "host the cluster's tuning, move that directory away, and start the mirror",
+                    record_buffer_.size(), store_.get_max_payload_bytes())
+            .c_str());
+  }
+  const std::optional<storage::Position> position = store_.append({record_buffer_}, priority);
   if (position) {
     apply_record(record, *position);
   }
@@ -305,6 +324,10 @@ void MirrorStore::apply_record(const memory::NodeRecord& record, storage::Positi
     apply_checkpoint(*trim, position);
   } else if (const auto* change = std::get_if<memory::GenerationRecord>(&record)) {
     apply_generation(change->generation.current);
+  } else if (const auto* control = std::get_if<memory::ControlState>(&record);
+             control != nullptr && !control->archive_holds.empty()) {
+    archive_watermark_ = control->archive_holds.front();
+    watermark_position_ = position;
   }
 }
 
@@ -382,6 +405,10 @@ Callback MirrorStore::require_same_generation(Callback callback) const {
 }
 
 void MirrorStore::save_snapshot() {
+  // Format 7 has no field for it in the snapshot.
+  if (archive_watermark_) {
+    write_record(memory::ControlState{.archive_holds = {*archive_watermark_}});
+  }
   const MirrorSnapshot snapshot{store_.get_append_position(),
                                 accounted_position_,
                                 generation_,
@@ -389,7 +416,8 @@ void MirrorStore::save_snapshot() {
                                 tail_,
                                 fence_};
   std::vector<memory::RecordSpan> spans = history_.list_spans();
-  spans.push_back({snapshot.position, snapshot.position});
+  const storage::Position replay_position = watermark_position_.value_or(snapshot.position);
+  spans.push_back({replay_position, replay_position});
   if (!tail_.empty()) {
     spans.push_back(tail_.front().location.span);
   }
@@ -399,7 +427,7 @@ void MirrorStore::save_snapshot() {
   // Until retention has removed history, abandoned records stay for the operator.
   const bool has_expired_history = history_.get_origin().batch_count > 0;
   pending_snapshot_ = {
-      store_.save_metadata(memory::encode_stored(store_.get_format(), snapshot), snapshot.position),
+      store_.save_metadata(memory::encode_stored(store_.get_format(), snapshot), replay_position),
       has_expired_history ? std::ranges::min(spans, {}, &memory::RecordSpan::begin).begin : 0};
   saved_history_version_ = history_.get_version();
 }

@@ -70,10 +70,16 @@ class MirrorStore {
     return store_.get_durable_metadata_version() >= fence_version_;
   }
 
+  // The highest that the mirror has reported. It outlasts a loss of the nodes' holds.
+  [[nodiscard]] const std::optional<memory::ArchiveHold>& get_archive_watermark() const {
+    return archive_watermark_;
+  }
+  void raise_archive_watermark(const memory::ArchiveHold& watermark);
+
   // Retention keeps `batch` and all later ones. A restart forgets the hold.
   void set_held_batch(uint64_t batch);
   void apply_retention(const memory::RetentionRule& rule, WallTime now);
-  // Removes the intervals that end at or before `seek_key`.
+  // Removes the history up to `seek_key`, which the cluster's rule has expired.
   void expire_through(uint64_t seek_key);
 
   TimePoint poll(TimePoint now);
@@ -129,6 +135,9 @@ class MirrorStore {
   uint64_t held_batch_ = UINT64_MAX;
   uint64_t saved_history_version_ = 0;
   std::optional<PendingSnapshot> pending_snapshot_;
+  std::optional<memory::ArchiveHold> archive_watermark_;
+  // Of the last record of it, which each snapshot renews. A replay starts no later.
+  std::optional<storage::Position> watermark_position_;
   uint32_t fence_ = 0;
   // Of the first snapshot that holds `fence_`.
   storage::MetadataVersion fence_version_ = 0;

@@ -1,5 +1,7 @@
 #include "node/mirror_process.h"
 
+#include <unistd.h>
+
 #include "base/error.h"
 #include "config/cluster_directory.h"
 #include "config/site_reloader.h"
@@ -41,8 +43,15 @@ Result<> run_mirror(const std::filesystem::path& directory, MirrorId id,
       archive = archive::open_object_store(location, /*retry_time=*/std::chrono::seconds(2));
       FENCELINE_RETURN_IF_ERROR(archive);
     }
-    const auto core =
-        mirror::MirrorCore::create(runtime.get_host(), config, id, **store, std::move(*archive));
+    // Idle links must leave descriptors for all others.
+    const auto descriptor_limit = static_cast<size_t>(::sysconf(_SC_OPEN_MAX));
+    const mirror::MirrorLimits limits{
+        .max_idle_link_count =
+            std::clamp((std::max(descriptor_limit, kDescriptorCount) - kDescriptorCount) / 2,
+                       mirror::ConsumerService::kMaxConsumerCount,
+                       mirror::ConsumerService::kMaxIdleLinkCount)};
+    const auto core = mirror::MirrorCore::create(runtime.get_host(), config, id, **store,
+                                                 std::move(*archive), limits);
     FENCELINE_RETURN_IF_ERROR(core);
     net::Timer reload_timer(runtime.get_loop(), [&] {
       reload_timer.set_deadline(runtime.get_loop().get_time() + config::SiteReloader::kInterval);

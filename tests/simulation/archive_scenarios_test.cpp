@@ -236,6 +236,101 @@ TEST_F(ArchiveScenario, RestartBeforeTheVolumeIsMountedStartsNoSecondArchive) {
   EXPECT_EQ(verify_archive().last_slot, get_known_slot());
 }
 
+TEST_F(ArchiveScenario, RestoredClusterStartsNoSecondArchive) {
+  // The nodes' hold in this backup covers no batch, so only the mirror knows of the archive.
+  set_outage(true);
+  trade_for(500ms);
+  const SimulatedDisk::Snapshot backup = simulation_.get_memory_node(0).get_disk().take_snapshot();
+  set_outage(false);
+  trade_for(3s);
+  simulation_.run_for(kMaxArchiveLag);
+  get_mirror().crash();
+  auto objects = std::exchange(simulation_.get_archive().objects, {});
+  LossOperator loss_operator(simulation_);
+  for (uint32_t index = 0; index < 5; ++index) {
+    loss_operator.restore_node(simulation_.get_memory_node(index), backup);
+  }
+  ASSERT_TRUE(loss_operator.accept_loss().value().has_value());
+  loss_operator.resume_consumers();
+  for (int start = 0; start < 2; ++start) {
+    get_mirror().restart();
+    trade_for(2s);
+    EXPECT_EQ(get_mirror().get_metric("archive_failing"), 1);
+    EXPECT_EQ(simulation_.get_archive().objects.size(), 0);
+  }
+  simulation_.get_archive().objects = std::move(objects);
+  expect_whole_history(4s, get_known_slot());
+}
+
+TEST_F(ArchiveScenario, ArchiveThatWasRolledBackBelowItsHoldIsRefused) {
+  enable_retention();
+  trade_for(2s);
+  const auto early_objects = simulation_.get_archive().objects;
+  trade_for(3s);
+  simulation_.run_for(kMaxArchiveLag);
+  auto objects = std::exchange(simulation_.get_archive().objects, early_objects);
+  get_mirror().restart_empty();
+  trade_for(3s);
+  EXPECT_EQ(get_mirror().get_metric("archive_failing"), 1);
+  EXPECT_EQ(simulation_.get_archive().objects.size(), early_objects.size());
+  simulation_.get_archive().objects = std::move(objects);
+  expect_whole_history(4s, get_known_slot());
+}
+
+TEST_F(ArchiveScenario, MirrorLeavesNoGapThatTheNodesCanFill) {
+  trade_for(2s);
+  config::MirrorConfig& mirror = simulation_.get_config().mirrors.at({0});
+  const std::string location = std::exchange(mirror.archive_location, "");
+  mirror.retention_max_bytes = 128 * kKiB;
+  get_mirror().restart();
+  trade_for(3s);
+  mirror.archive_location = location;
+  ++mirror.archive_number;
+  get_mirror().restart();
+  trade_for(2s);
+  EXPECT_EQ(get_mirror().get_metric("archive_failing"), 1);
+  get_mirror().restart_empty();
+  expect_whole_history(5s, get_known_slot());
+}
+
+TEST_F(ArchiveScenario, NewHoldCoversTheHistoryBeforeTheArchivesStart) {
+  trade_for(3s);
+  simulation_.run_for(kMaxArchiveLag);
+  get_mirror().crash();
+  // A mirror with a shorter history has started the location.
+  archive::MemoryObjectStore& store = simulation_.get_archive();
+  const std::string last_checkpoint = store.list_names("checkpoints").back();
+  std::erase_if(store.objects, [&](const auto& entry) {
+    return entry.first.starts_with("history/") && entry.first != last_checkpoint;
+  });
+  ++simulation_.get_config().mirrors.at({0}).archive_number;
+  get_mirror().start();
+  expect_whole_history(5s, get_known_slot());
+}
+
+TEST_F(ArchiveScenario, SubscriberGetsNothingFromTheArchiveOfAClonedCluster) {
+  Simulation clone(make_archive_options(1));
+  ASSERT_EQ(clone.get_config().id, simulation_.get_config().id);
+  ASSERT_TRUE(clone.wait_until_ready());
+  clone.start_load({.mean_interval = 5ms});
+  clone.run_for(4s);
+
+  enable_retention();
+  trade_for(3s);
+  simulation_.run_for(kMaxArchiveLag);
+  ASSERT_GT(get_mirror().get_metric("retention_slot"), 100);
+  ASSERT_GT(clone.get_mirror(0).get_metric("archive_batches"),
+            get_mirror().get_metric("delivered_batches"));
+  auto objects = std::exchange(simulation_.get_archive().objects, clone.get_archive().objects);
+  SubscriberProcess& subscriber = simulation_.add_subscriber(1, MirrorId{0});
+  simulation_.run_for(3s);
+  EXPECT_EQ(subscriber.get_next_slot(), 1U);
+  simulation_.get_archive().objects = std::move(objects);
+  EXPECT_TRUE(
+      simulation_.wait_until([&] { return subscriber.get_next_slot() > get_known_slot(); }));
+  EXPECT_THAT(simulation_.get_history().get_violations(), testing::IsEmpty());
+}
+
 TEST_F(ArchiveScenario, VerificationFindsForgedCheckpoints) {
   trade_for(2s);
   get_mirror().crash();

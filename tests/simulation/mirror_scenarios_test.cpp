@@ -257,6 +257,60 @@ TEST_F(MirrorScenario, MirrorContinuesAtTheOldestCheckpointAfterRetentionHasPass
   EXPECT_THAT(simulation_.get_history().get_violations(), IsEmpty());
 }
 
+TEST_F(MirrorScenario, DownstreamMirrorRemovesOnlyWhatTheClustersRuleHasExpired) {
+  get_mirror(1).crash();
+  simulation_.get_config().mirrors.at({0}).retention_max_bytes = 128 * kKiB;
+  get_mirror(0).restart();
+  trade_for(2s, {.max_payload_bytes = kKiB});
+  ASSERT_GT(get_mirror(0).get_metric("retention_slot"), 0);
+  EXPECT_EQ(get_mirror(2).get_metric("retention_slot"), 0);
+  set_retention(256 * kKiB);
+  trade_for(1s, {.max_payload_bytes = kKiB});
+  EXPECT_GT(get_mirror(2).get_metric("retention_slot"), 0);
+}
+
+// Mirror 0 has a long history with a gap after `gap_slot_`. Mirror 2 has followed mirror 1, which
+// has all of it.
+class MirrorGapScenario : public MirrorScenario {
+ protected:
+  void SetUp() override {
+    MirrorScenario::SetUp();
+    for (uint32_t id = 0; id < 2; ++id) {
+      simulation_.get_config().mirrors.at({id}).retention_max_bytes = 1024 * kMiB;
+      get_mirror(id).restart();
+    }
+    trade_for(1s, {.max_payload_bytes = kKiB});
+    while (get_mirror(0).get_metric("trim_slot") + 1 >= get_known_slot()) {
+      trade_for(20ms);
+    }
+    simulation_.run_for(1s);
+    gap_slot_ = get_known_slot();
+    get_mirror(0).crash();
+    set_retention(128 * kKiB);
+    trade_for(2s, {.max_payload_bytes = kKiB});
+    get_mirror(0).start();
+    wait_for_current_mirrors();
+    ASSERT_EQ(get_mirror(0).get_metric("history_gaps"), 1);
+  }
+
+  uint64_t gap_slot_ = 0;
+};
+
+TEST_F(MirrorGapScenario, DownstreamMirrorKeepsTheHistoryThatItsUpstreamLacks) {
+  get_mirror(1).crash();
+  trade_for(2s);
+  EXPECT_TRUE(get_mirror(2).is_current());
+  EXPECT_EQ(get_mirror(2).get_metric("retention_slot"), 0);
+}
+
+TEST_F(MirrorGapScenario, SlotsBetweenTheLastCheckpointAndTheGapStayReadable) {
+  get_mirror(1).crash();
+  get_mirror(2).crash();
+  SubscriberProcess& consumer = add_consumer(0, gap_slot_);
+  ASSERT_TRUE(simulation_.wait_until([&] { return consumer.get_error().has_value(); }, 30s));
+  EXPECT_EQ(consumer.get_next_slot(), gap_slot_ + 1);
+}
+
 TEST_F(MirrorScenario, UnreadableHistoryComesFromAnotherMirror) {
   trade_for(1s, {.max_payload_bytes = kKiB});
   get_mirror(0).get_disk().set_read_fault(

@@ -475,6 +475,11 @@ void HistoryIndex::remove_oldest(size_t count) {
 }
 
 void HistoryIndex::expire_oldest(size_t count) {
+  for (size_t index = find_interval(held_batch_); index <= count; ++index) {
+    if (!intervals_[index].extents.empty()) {
+      count = index - 1;
+    }
+  }
   if (count > 0) {
     record_expiry(intervals_[count].batch_count);
     remove_oldest(count);

@@ -55,7 +55,7 @@ class HistoryIndex {
   // Raises the newest interval's timestamp to the local time `now`. One slow clock among a bare
   // witness quorum keeps the log's time in the past, so that time alone must not give an age.
   void raise_newest_timestamp(WallTime now);
-  // apply_retention keeps `batch` and all later ones.
+  // No expiry, for whatever cause, removes a stored batch from `batch` on.
   void set_held_batch(uint64_t batch) { held_batch_ = batch; }
   // An interval is too old only if it is so at both the local time `now` and at `log_time`.
   void apply_retention(const RetentionRule& rule, WallTime now, WallTime log_time);

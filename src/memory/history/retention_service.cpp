@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "memory/history/archive_holds.h"
-
 namespace fenceline::memory {
 namespace {
 
@@ -45,8 +43,7 @@ void RetentionService::update_origin() {
   if (context_.state.get_store().get_fault() == storage::DiskFault::kFull) {
     // A full disk takes no new history, so its own count may never reach the size limit.
     std::erase_if(statuses, [&](const PeerStatus* status) { return !is_at_same_limit(*status); });
-    history.expire_before(
-        std::min(find_majority_origin(std::move(statuses)), find_unarchived_batch(context_)));
+    history.expire_before(find_majority_origin(std::move(statuses)));
     return;
   }
   // A node that was restored from a partial backup owes the earlier history, as an empty one does.
@@ -77,8 +74,7 @@ void RetentionService::expire_history() {
   history.apply_retention(rule, now, log_time_);
   // On a small disk, the newest interval can occupy the only segment that could be freed.
   if (context_.state.get_store().get_fault() == storage::DiskFault::kFull &&
-      context_.state.is_disk_full() &&
-      find_unarchived_batch(context_) >= history.get_intervals().back().batch_count) {
+      context_.state.is_disk_full()) {
     apply_rule_to_last_interval(history, rule, std::min(now, log_time_));
   }
 }

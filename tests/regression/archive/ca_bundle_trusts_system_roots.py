@@ -10,11 +10,9 @@ from archive_helpers import read_archive_status, start_archiving_mirror
 from cluster_harness import NULL, Cluster, wait_until
 from mock_s3 import MockS3
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, finish
+from verdict import IS_CONTROL, finish
 
 KEY_OPTIONS = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
-
-expect_failure()
 
 
 def run_openssl(arguments: str) -> None:

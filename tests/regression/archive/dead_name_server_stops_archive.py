@@ -11,11 +11,9 @@ from cluster_harness import PIPE, Cluster, wait_until
 from mock_s3 import PORT, MockS3
 from namespace_cluster import NameServer
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 LOCATION, HOST = "s3://venue/orders", "s3.venue.test"
-
-expect_failure()
 
 with Cluster() as cluster:
     name_servers = [NameServer(f"127.0.0.{index}", {HOST: ["127.0.0.1"]}) for index in (2, 3)]

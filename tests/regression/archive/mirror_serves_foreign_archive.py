@@ -10,11 +10,9 @@ from archive_helpers import (
 )
 from cluster_harness import NODES, SMALL, STABLE, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 TUNING = {**SMALL, **STABLE}
-
-expect_failure()
 
 with Cluster(tuning=TUNING) as former, Cluster(tuning=TUNING) as cluster:
     archive = former.root / "archive"

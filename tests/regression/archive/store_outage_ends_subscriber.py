@@ -8,12 +8,10 @@ from archive_helpers import parse_rows, start_archiving_mirror, wait_for_archive
 from cluster_harness import PIPE, SMALL, STABLE, Cluster, run_checked, wait_until
 from mock_s3 import MockS3, make_error_reply
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 LOCATION = "s3://venue/orders"
 OUTAGE_SECONDS = 10
-
-expect_failure()
 
 with Cluster(tuning={**SMALL, **STABLE}) as cluster:
     store = MockS3()

@@ -6,11 +6,9 @@ from archive_helpers import read_archive_status, start_archiving_mirror, wait_fo
 from cluster_harness import SMALL, STABLE, Cluster, run_checked, wait_until
 from mock_s3 import MockS3, Reply, make_error_reply
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 LOCATION = "s3://venue/orders"
-
-expect_failure()
 failed_keys: list[str] = []
 
 

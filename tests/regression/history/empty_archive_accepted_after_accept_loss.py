@@ -12,9 +12,7 @@ from archive_helpers import (
 )
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders, erase_node, start_memory_nodes, wait_for_stored_slot
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

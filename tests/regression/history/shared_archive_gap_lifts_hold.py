@@ -9,9 +9,7 @@ import time
 from archive_helpers import parse_rows, start_archiving_mirror, wait_for_archived_slot
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
@@ -20,7 +18,8 @@ with Cluster(tuning=SMALL) as cluster:
     mount = cluster.root / "mount-of-mirror-0"
     mount.symlink_to(archive)
     start_archiving_mirror(cluster, 0, mount)
-    options = ("--id", 1, "--host", "127.0.0.1", *([] if IS_CONTROL else ["--max-bytes", 2 << 20]))
+    limit = ["--max-bytes", 2 << 20, "--force"]
+    options = ("--id", 1, "--host", "127.0.0.1", *([] if IS_CONTROL else limit))
     run_checked(cluster, "admin", "add-mirror", *options)
     cluster.start("mirror", 1)
     run_checked(cluster, "admin", "set-retention", "--max-bytes", 3 << 20, "--force")

@@ -8,11 +8,9 @@ import time
 from cluster_harness import Cluster, get_program_path, run_checked, wait_until
 from restore_helpers import commit_orders, erase_node, parse_loss_report, start_memory_nodes
 from stress_support import raise_descriptor_limit
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 CONSUMERS_PER_MIRROR = 450 if IS_CONTROL else 550
-
-expect_failure()
 
 raise_descriptor_limit(4 * CONSUMERS_PER_MIRROR)
 with Cluster() as cluster:

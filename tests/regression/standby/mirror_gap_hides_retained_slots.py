@@ -7,15 +7,13 @@ from cluster_harness import SMALL, Cluster, run_checked, wait_until
 from promotion_support import get_mirror_status, read_slots, wait_for_mirror_state
 from restore_helpers import commit_orders
 from standby_site import wait_for_mirrored_slot
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
     run_checked(cluster, "admin", "set-retention", "--max-bytes", "6MB", "--force")
     for mirror_id in (0, 1):
-        options = ("--id", mirror_id, "--host", "127.0.0.1", "--max-bytes", "24MB")
+        options = ("--id", mirror_id, "--host", "127.0.0.1", "--max-bytes", "24MB", "--force")
         run_checked(cluster, "admin", "add-mirror", *options)
         cluster.start("mirror", mirror_id)
         wait_for_mirror_state(cluster, mirror_id, "current")

@@ -8,9 +8,7 @@ import shutil
 from cluster_harness import LIGHT, Cluster, run_checked
 from promotion_support import get_mirror_status, wait_for_mirror_state
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning={**LIGHT, "segment_bytes": 4 << 20}) as cluster:
     cluster.start_all()
@@ -35,7 +33,7 @@ with Cluster(tuning={**LIGHT, "segment_bytes": 4 << 20}) as cluster:
     arguments = ("--source", "mirrors", "--from", last_slot, "--to", last_slot, "--timeout", 15)
     exit_code, _, errors = cluster.run("tail", *arguments)
     new_lines = cluster.log("mirror", 0)[log_length:]
-    has_reported = "segment_bytes" in new_lines or " error " in new_lines.lower()
+    has_reported = "segment_bytes" in new_lines
     finish(
         exit_code == 0 or has_reported,
         f"expected slot {last_slot} from the mirror, or an error in its log; got exit code "

@@ -56,6 +56,26 @@ TEST(HistoryIndexTest, MergeNeverScansAcrossTheRecordsOfAReplacedLog) {
   EXPECT_EQ(get_location(index, 10).span.begin, 1000);
 }
 
+TEST(HistoryIndexTest, NoExpiryRemovesAStoredBatchThatIsHeld) {
+  HistoryIndex index;
+  for (uint64_t end = 10; end <= 40; end += 10) {
+    add_checkpoint(index, end);
+  }
+  index.add_extent(make_extent(0, 10));
+  index.add_extent(make_extent(20, 30));
+  index.set_held_batch(5);
+  index.expire_before(40);
+  index.remove_checkpoint(0);
+  EXPECT_EQ(index.get_annotations().expired_batch_count, 0);
+  // Batches 10 to 20 are missing, so there is nothing to keep of them.
+  index.set_held_batch(15);
+  index.expire_before(40);
+  EXPECT_EQ(index.get_annotations().expired_batch_count, 20);
+  index.set_held_batch(30);
+  index.remove_before(30);
+  EXPECT_EQ(index.get_annotations().expired_batch_count, 20);
+}
+
 TEST(HistoryIndexTest, SizeIsBoundedAndEveryBatchStaysReachable) {
   HistoryIndex index;
   const uint64_t end_batch = 10 * (HistoryIndex::kMaxIntervals + 200);
