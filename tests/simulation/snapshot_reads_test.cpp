@@ -27,7 +27,7 @@ TEST(SnapshotReads, TailThatIsTrimmedAfterTheSnapshotIsStreamedOnce) {
     return reader.open_link({node.index});
   };
   const history::TaskRunner run_tasks = history::run_in_sequence;
-  const history::SiteNodes nodes(simulation.get_config(), open_link, run_tasks);
+  history::SiteNodes nodes(simulation.get_config(), open_link, run_tasks);
   Result<history::ClusterSnapshot> snapshot = nodes.take_snapshot(/*must_be_sealed=*/false);
   ASSERT_TRUE(snapshot);
   const uint64_t last_slot = simulation.get_history().get_known_slot();
