@@ -2,19 +2,24 @@
 # "fenceline-mirror" and "fenceline-gateway", without honor_labels, and the target label `cluster`.
 # The servers of a standby site have jobs such as "fenceline-standby-mirror".
 # Each rule evaluates every cluster separately. `up` lists the clusters, because it exists while
-# their nodes are down.
+# their nodes are down. Its last day lists those whose targets service discovery has removed.
 #
 # Every alert has a section in docs/runbooks/alerts.md.
 #
-# A lying replica can export any values and labels. So a rule either reads only the memory nodes, or
-# gives each replica one vote, with `by (instance)` and `bool`, and fires on half of the votes.
+# A lying replica can export any metrics, values and labels, so every selector names its jobs. A rule
+# that reads replicas aggregates their labels away. Unless it reports what one replica says, it gives
+# each active replica one vote, with `by (instance)` and `bool`, and fires on half of the votes.
+# tests/unit/monitoring/check_alert_rules.py needs a case for each rule.
 groups:
   - name: fenceline
     rules:
       - alert: FencelineNotCommitting
         expr: >
           (
-            count by (cluster) (up{job=~"fenceline-(memory|replica)"})
+            count by (cluster) (
+              up{job=~"fenceline-(memory|replica)"}
+              or last_over_time(up{job="fenceline-memory", cluster!=""}[1d])
+            )
             unless on (cluster) fenceline_committing{job="fenceline-memory"} == 1
           ) or on () absent(max(fenceline_committing{job="fenceline-memory"}) == 1)
         for: 5s
@@ -25,7 +30,8 @@ groups:
       - alert: FencelineNoFailureTolerance
         expr: >
           avg by (cluster, role) (
-            max by (cluster, role, instance) (fenceline_tolerable_failures{role=~"replica|memory"})
+            max by (cluster, role, instance)
+            (fenceline_tolerable_failures{job="fenceline-replica", role=~"replica|memory"})
             == bool 0
           ) >= 0.5
         for: 15s
@@ -36,7 +42,9 @@ groups:
       - alert: FencelineLieDetected
         expr: >
           sum by (cluster, instance, kind)
-          (increase(fenceline_lies_detected_total{kind!~"censorship|clock_skew"}[5m])) > 0
+          (increase(fenceline_lies_detected_total{
+            job=~"fenceline-(standby-)?replica", kind!~"censorship|clock_skew"
+          }[5m])) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} detected a lie: {{ $labels.kind }}."
@@ -45,7 +53,9 @@ groups:
       - alert: FencelineLeaderLate
         expr: >
           sum by (cluster, instance, kind)
-          (increase(fenceline_lies_detected_total{kind=~"censorship|clock_skew"}[5m])) > 0
+          (increase(fenceline_lies_detected_total{
+            job=~"fenceline-(standby-)?replica", kind=~"censorship|clock_skew"
+          }[5m])) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} voted against a slow or lying leader: {{ $labels.kind }}."
@@ -81,7 +91,10 @@ groups:
           summary: "{{ $labels.instance }} is down."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinenodedown
       - alert: FencelineOnBackupPath
-        expr: avg by (cluster) (max by (cluster, instance) (fenceline_fast_path) == bool 0) >= 0.5
+        expr: >
+          avg by (cluster) (
+            max by (cluster, instance) (fenceline_fast_path{job="fenceline-replica"}) == bool 0
+          ) >= 0.5
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -92,7 +105,7 @@ groups:
         expr: >
           avg by (cluster) (
             sum by (cluster, instance)
-            (increase(fenceline_leader_changes_total{cause!="transfer"}[5m]))
+            (increase(fenceline_leader_changes_total{job="fenceline-replica", cause!="transfer"}[5m]))
             > bool 5
           ) >= 0.5
         labels: { severity: warning }
@@ -108,16 +121,23 @@ groups:
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinemirrorlagging
       - alert: FencelineNoCurrentMirror
         expr: >
-          count by (cluster) (up{job="fenceline-mirror"})
+          count by (cluster) (
+            up{job="fenceline-mirror"} or last_over_time(up{job="fenceline-mirror", cluster!=""}[1d])
+          )
           unless on (cluster) fenceline_current{job="fenceline-mirror"} == 1
         for: 15s
         labels: { severity: critical }
         annotations:
           summary: "The mirrors of {{ $labels.cluster }} deliver no new orders."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinenocurrentmirror
+      # After a promotion or `remove-standby`, the memory nodes know of no standby.
       - alert: FencelineStandbyBehind
         expr: >
-          count by (cluster) (up{job="fenceline-standby-mirror"})
+          count by (cluster) (
+            up{job="fenceline-standby-mirror"}
+            or last_over_time(up{job="fenceline-standby-mirror", cluster!=""}[1d])
+            and on (cluster) fenceline_standby_mirrors{job="fenceline-memory"} > 0
+          )
           unless on (cluster) fenceline_lag_seconds{job="fenceline-standby-mirror"} <= 1
         for: 30s
         labels: { severity: critical }
@@ -125,28 +145,34 @@ groups:
           summary: "The loss of the active site of {{ $labels.cluster }} would lose over 1 s of orders."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinestandbybehind
       - alert: FencelineArchiveLagging
-        expr: fenceline_archive_lag_seconds > 10 or fenceline_archive_failing == 1
+        expr: >
+          fenceline_archive_lag_seconds{job=~"fenceline-(standby-)?mirror"} > 10
+          or fenceline_archive_failing{job=~"fenceline-(standby-)?mirror"} == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "The archive of {{ $labels.instance }} is behind. Its log has the cause."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinearchivelagging
       - alert: FencelineArchiveFillsDisk
-        expr: fenceline_unarchived_bytes > 0.1 * fenceline_disk_available_bytes
+        expr: >
+          fenceline_unarchived_bytes{job=~"fenceline-(standby-)?memory"}
+          > 0.1 * fenceline_disk_available_bytes{job=~"fenceline-(standby-)?memory"}
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "Unarchived history fills {{ $labels.instance }}. Repair the archive or its mirror."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinearchivefillsdisk
       - alert: FencelineArchiveGap
-        expr: fenceline_archive_gaps_total > 0
+        expr: fenceline_archive_gaps_total{job=~"fenceline-(standby-)?mirror"} > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} could not archive a part of the history."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinearchivegap
       - alert: FencelineNoHealthyGateway
         expr: >
-          count by (cluster) (up{job="fenceline-gateway"})
+          count by (cluster) (
+            up{job="fenceline-gateway"} or last_over_time(up{job="fenceline-gateway", cluster!=""}[1d])
+          )
           unless on (cluster) fenceline_gateway_healthy{job="fenceline-gateway"} == 1
         for: 15s
         labels: { severity: critical }

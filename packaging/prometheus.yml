@@ -2,8 +2,8 @@
 # delete the jobs of mirrors and gateways if there are none. For another cluster, add a group of
 # targets with its own `cluster` label to each job.
 #
-# alerts.yml and grafana-dashboard.json depend on the job names and on that label. The targets are
-# static, so that a cluster whose nodes are all down keeps them.
+# alerts.yml and grafana-dashboard.json depend on the job names and on that label. Prefer static
+# targets: the rules remember those that service discovery has removed for only a day.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

@@ -10,9 +10,7 @@ import tempfile
 from pathlib import Path
 
 from prometheus_support import RULES_PATH
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with tempfile.TemporaryDirectory() as directory:
     shutil.copy(RULES_PATH, directory)

@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from cluster_harness import Cluster, run_checked, wait_until
 from prometheus_support import call_api, list_active_site_jobs, list_alerts, start_prometheus
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 FALSE_VALUES = {
     "archive_lag_seconds": 99,
@@ -18,8 +18,6 @@ FALSE_VALUES = {
     "unarchived_bytes": 9,
     "disk_available_bytes": 1,
 }
-
-expect_failure()
 
 
 class MetricsHandler(BaseHTTPRequestHandler):

@@ -11,11 +11,9 @@ from prometheus_support import (
     start_prometheus,
 )
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ALERT = "FencelineNoFailureTolerance{replica}"
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -8,21 +8,33 @@ tests:
     input_series:
       - { series: 'fenceline_committing{job="fenceline-memory", instance="m0"}', values: 0x5 }
       - { series: 'fenceline_committing{job="fenceline-replica", instance="liar"}', values: 1x5 }
-      - { series: 'fenceline_tolerable_failures{instance="r0", role="replica"}', values: 0x5 }
-      - { series: 'fenceline_tolerable_failures{instance="r1", role="replica"}', values: 0x5 }
-      - { series: 'fenceline_tolerable_failures{instance="liar", role="replica"}', values: 2x5 }
-      - { series: 'fenceline_fast_path{instance="r0"}', values: 0x5 }
-      - { series: 'fenceline_fast_path{instance="r1"}', values: 0x5 }
-      - { series: 'fenceline_fast_path{instance="liar", copy="1"}', values: 1x5 }
-      - { series: 'fenceline_fast_path{instance="liar", copy="2"}', values: 1x5 }
-      - { series: 'fenceline_fast_path{instance="liar", copy="3"}', values: NaN NaN NaN NaN NaN }
-      - { series: 'fenceline_leader_changes_total{instance="r0", cause="timeout"}', values: 0+2x5 }
-      - { series: 'fenceline_leader_changes_total{instance="r1", cause="joined"}', values: 0+2x5 }
-      - { series: 'fenceline_leader_changes_total{instance="liar", cause="joined"}', values: 0x5 }
+      - series: 'fenceline_tolerable_failures{job="fenceline-replica", instance="r0", role="replica"}'
+        values: 0x5
+      - series: 'fenceline_tolerable_failures{job="fenceline-replica", instance="r1", role="replica"}'
+        values: 0x5
+      - series: 'fenceline_tolerable_failures{job="fenceline-replica", instance="liar", role="replica"}'
+        values: 2x5
+      - { series: 'fenceline_fast_path{job="fenceline-replica", instance="r0"}', values: 0x5 }
+      - { series: 'fenceline_fast_path{job="fenceline-replica", instance="r1"}', values: 0x5 }
+      - series: 'fenceline_fast_path{job="fenceline-replica", instance="liar", copy="1"}'
+        values: 1x5
+      - series: 'fenceline_fast_path{job="fenceline-replica", instance="liar", copy="2"}'
+        values: 1x5
+      - series: 'fenceline_fast_path{job="fenceline-replica", instance="liar", copy="3"}'
+        values: NaN NaN NaN NaN NaN
+      - series: 'fenceline_leader_changes_total{job="fenceline-replica", instance="r0", cause="timeout"}'
+        values: 0+2x5
+      - series: 'fenceline_leader_changes_total{job="fenceline-replica", instance="r1", cause="joined"}'
+        values: 0+2x5
+      - series: 'fenceline_leader_changes_total{job="fenceline-replica", instance="liar", cause="joined"}'
+        values: 0x5
       # Series that differ only in `severity` would collide and fail a rule that keeps that label.
-      - { series: 'fenceline_lies_detected_total{instance="r0", kind="censorship"}', values: 0+1x5 }
-      - { series: 'fenceline_lies_detected_total{instance="liar", severity="a"}', values: 0+1x5 }
-      - { series: 'fenceline_lies_detected_total{instance="liar", severity="b"}', values: 0+1x5 }
+      - series: 'fenceline_lies_detected_total{job="fenceline-replica", instance="r0", kind="censorship"}'
+        values: 0+1x5
+      - series: 'fenceline_lies_detected_total{job="fenceline-replica", instance="liar", severity="a"}'
+        values: 0+1x5
+      - series: 'fenceline_lies_detected_total{job="fenceline-replica", instance="liar", severity="b"}'
+        values: 0+1x5
     promql_expr_test:
       - expr: &firing_alerts count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -40,9 +52,12 @@ tests:
       - &committing
         { series: 'fenceline_committing{job="fenceline-memory", instance="m0"}', values: 1x20 }
       - { series: 'fenceline_term{job="fenceline-memory", instance="m0"}', values: 0+2x5 }
-      - { series: 'fenceline_leader_changes_total{instance="r0", cause="transfer"}', values: 0+2x5 }
-      - { series: 'fenceline_leader_changes_total{instance="r0", cause="timeout"}', values: 0x5 }
-      - { series: 'fenceline_tolerable_failures{instance="r0", role="replica"}', values: 1x5 }
+      - series: 'fenceline_leader_changes_total{job="fenceline-replica", instance="r0", cause="transfer"}'
+        values: 0+2x5
+      - series: 'fenceline_leader_changes_total{job="fenceline-replica", instance="r0", cause="timeout"}'
+        values: 0x5
+      - series: 'fenceline_tolerable_failures{job="fenceline-replica", instance="r0", role="replica"}'
+        values: 1x5
     promql_expr_test:
       - { expr: *firing_alerts, eval_time: 5m, exp_samples: [] }
 
@@ -72,20 +87,28 @@ tests:
       - { series: 'up{cluster="down", job="fenceline-memory", instance="m2"}', values: 0x5 }
       - { series: 'fenceline_committing{cluster="live", job="fenceline-memory"}', values: 0x5 }
       - { series: 'fenceline_committing{cluster="test", job="fenceline-memory"}', values: 1x5 }
-      - series: 'fenceline_tolerable_failures{cluster="live", instance="r0", role="replica"}'
+      - series: 'fenceline_tolerable_failures{job="fenceline-replica", cluster="live", instance="r0", role="replica"}'
         values: 0x5
-      - series: 'fenceline_tolerable_failures{cluster="test", instance="r1", role="replica"}'
+      - series: 'fenceline_tolerable_failures{job="fenceline-replica", cluster="test", instance="r1", role="replica"}'
         values: 2x5
-      - series: 'fenceline_tolerable_failures{cluster="test", instance="r2", role="replica"}'
+      - series: 'fenceline_tolerable_failures{job="fenceline-replica", cluster="test", instance="r2", role="replica"}'
         values: 2x5
-      - { series: 'fenceline_fast_path{cluster="live", instance="r0"}', values: 0x5 }
-      - { series: 'fenceline_fast_path{cluster="test", instance="r1"}', values: 1x5 }
-      - { series: 'fenceline_fast_path{cluster="test", instance="r2"}', values: 1x5 }
-      - { series: 'fenceline_leader_changes_total{cluster="live", instance="r0"}', values: 0+2x5 }
-      - { series: 'fenceline_leader_changes_total{cluster="test", instance="r1"}', values: 0x5 }
-      - { series: 'fenceline_leader_changes_total{cluster="test", instance="r2"}', values: 0x5 }
-      - { series: 'fenceline_lies_detected_total{cluster="live", kind="censorship"}', values: 0+1x5 }
-      - { series: 'fenceline_lies_detected_total{cluster="live", kind="other"}', values: 0+1x5 }
+      - series: 'fenceline_fast_path{job="fenceline-replica", cluster="live", instance="r0"}'
+        values: 0x5
+      - series: 'fenceline_fast_path{job="fenceline-replica", cluster="test", instance="r1"}'
+        values: 1x5
+      - series: 'fenceline_fast_path{job="fenceline-replica", cluster="test", instance="r2"}'
+        values: 1x5
+      - series: 'fenceline_leader_changes_total{job="fenceline-replica", cluster="live", instance="r0"}'
+        values: 0+2x5
+      - series: 'fenceline_leader_changes_total{job="fenceline-replica", cluster="test", instance="r1"}'
+        values: 0x5
+      - series: 'fenceline_leader_changes_total{job="fenceline-replica", cluster="test", instance="r2"}'
+        values: 0x5
+      - series: 'fenceline_lies_detected_total{job="fenceline-replica", cluster="live", kind="censorship"}'
+        values: 0+1x5
+      - series: 'fenceline_lies_detected_total{job="fenceline-replica", cluster="live", kind="other"}'
+        values: 0+1x5
     promql_expr_test:
       - expr: &firing_alerts_by_cluster count by (alertname, cluster) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -110,8 +133,10 @@ tests:
       - { series: 'fenceline_gateway_healthy{cluster="live", job="fenceline-gateway"}', values: 0x5 }
       - { series: 'fenceline_gateway_healthy{cluster="live", job="fenceline-replica"}', values: 1x5 }
       - { series: 'fenceline_gateway_healthy{cluster="test", job="fenceline-gateway"}', values: 1x5 }
-      - { series: 'fenceline_gateway_drop_copy_ready{cluster="live", job="fenceline-gateway"}', values: 0x5 }
-      - { series: 'fenceline_gateway_drop_copy_ready{cluster="test", job="fenceline-gateway"}', values: 1x5 }
+      - series: 'fenceline_gateway_drop_copy_ready{cluster="live", job="fenceline-gateway"}'
+        values: 0x5
+      - series: 'fenceline_gateway_drop_copy_ready{cluster="test", job="fenceline-gateway"}'
+        values: 1x5
       - series: 'fenceline_gateway_logins_total{cluster="live", job="fenceline-gateway", result="failed"}'
         values: 0+1x5
       - series: 'fenceline_gateway_logins_total{cluster="test", job="fenceline-gateway", result="invalid"}'
@@ -183,18 +208,24 @@ tests:
     interval: 1m
     input_series:
       - *committing
-      - { series: 'fenceline_archive_lag_seconds{instance="x0"}', values: 1 1 60+60x8 }
-      - { series: 'fenceline_archive_gaps_total{instance="x0"}', values: 0x8 1 1 }
-      - { series: 'fenceline_unarchived_bytes{instance="m0"}', values: 0+20x10 }
-      - { series: 'fenceline_disk_available_bytes{instance="m0"}', values: 1000-20x10 }
+      - series: 'fenceline_archive_lag_seconds{job="fenceline-mirror", instance="x0"}'
+        values: 1 1 60+60x8
+      - series: 'fenceline_archive_gaps_total{job="fenceline-mirror", instance="x0"}'
+        values: 0x8 1 1
+      - { series: 'fenceline_unarchived_bytes{job="fenceline-memory", instance="m0"}', values: 0+20x10 }
+      - series: 'fenceline_disk_available_bytes{job="fenceline-memory", instance="m0"}'
+        values: 1000-20x10
     promql_expr_test:
       - { expr: *firing_alerts, eval_time: 1m, exp_samples: [] }
       - expr: *firing_alerts
         eval_time: 4m
-        exp_samples: [{ labels: '{alertname="FencelineArchiveLagging"}', value: 1 }]
+        exp_samples:
+          - { labels: '{alertname="FencelineArchiveLagging"}', value: 1 }
+          - { labels: '{alertname="FencelineDiskFilling"}', value: 1 }
       - expr: *firing_alerts
         eval_time: 9m
         exp_samples:
           - { labels: '{alertname="FencelineArchiveLagging"}', value: 1 }
           - { labels: '{alertname="FencelineArchiveFillsDisk"}', value: 1 }
           - { labels: '{alertname="FencelineArchiveGap"}', value: 1 }
+          - { labels: '{alertname="FencelineDiskFilling"}', value: 1 }
