@@ -19,8 +19,9 @@ namespace {
 
 constexpr std::chrono::seconds kStatusTimeout(1);
 
-// The values of `metric` on the reachable replicas, in descending order.
-std::vector<uint64_t> collect_replica_values(const ClusterStatus& status, std::string_view metric) {
+// The highest value that `witness_count` replicas have reached, or all if fewer are reachable.
+uint64_t get_witnessed_value(const ClusterStatus& status, std::string_view metric,
+                             size_t witness_count) {
   std::vector<uint64_t> values;
   for (const NodeStatus& node : status.nodes) {
     if (node.node.role == Role::kReplica && node.metrics) {
@@ -28,13 +29,6 @@ std::vector<uint64_t> collect_replica_values(const ClusterStatus& status, std::s
     }
   }
   std::sort(values.rbegin(), values.rend());
-  return values;
-}
-
-// The highest value that `witness_count` replicas have reached, or all if fewer are reachable.
-uint64_t get_witnessed_value(const ClusterStatus& status, std::string_view metric,
-                             size_t witness_count) {
-  const std::vector<uint64_t> values = collect_replica_values(status, metric);
   return values.empty() ? 0 : values[std::min(witness_count, values.size()) - 1];
 }
 
@@ -159,6 +153,25 @@ bool needs_disk_vote(const ClusterStatus& status, const config::ClusterConfig& c
       count_nodes("healthy", 0) > config.get_memory_node_count() - majority;
   return current_count < majority && usable_count >= majority &&
          !(is_site_restart && usable_count > majority);
+}
+
+DiskRecovery find_disk_recovery(const ClusterStatus& status, const config::ClusterConfig& config) {
+  const uint32_t lost_count = std::ranges::count_if(status.nodes, [](const NodeStatus& node) {
+    return node.node.role == Role::kMemoryNode && node.has_lost_store();
+  });
+  if (config.get_memory_node_count() - lost_count < config.get_quorums().memory_majority) {
+    return DiskRecovery::kAcceptLoss;
+  }
+  return needs_disk_vote(status, config) ? DiskRecovery::kVoteFromDisk : DiskRecovery::kNone;
+}
+
+bool is_cluster_committing(const ClusterStatus& status, size_t witness_count) {
+  // Release 0.4.0 exports only `committing`, which implies `cluster_committing`.
+  const size_t count = std::ranges::count_if(status.nodes, [](const NodeStatus& node) {
+    return node.node.role == Role::kReplica && node.metrics &&
+           (node.is_committing() || node.metrics->get_value("cluster_committing") != 0);
+  });
+  return count >= witness_count;
 }
 
 // Fewer replicas than a witness quorum may all lie.
@@ -337,11 +350,12 @@ ClusterStatus StatusReader::read_status() const {
   }
   status.stream_key_number = get_witnessed_value(status, "stream_key_number", quorums.witness);
   status.registry_number = get_witnessed_value(status, "registry_number", quorums.witness);
-  const std::vector<uint64_t> committing = collect_replica_values(status, "committing");
-  status.is_committing =
-      committing.size() >= quorums.witness && committing[quorums.witness - 1] != 0;
+  status.is_halted = get_witnessed_value(status, "halted", quorums.witness) != 0;
+  status.suspended_client_count = get_witnessed_value(status, "suspended_clients", quorums.witness);
+  status.is_committing = is_cluster_committing(status, quorums.witness);
   status.site_fence = status.is_committing ? SiteFenceState::kNone : find_site_fence(status);
-  status.needs_disk_vote = !status.is_committing && needs_disk_vote(status, config_);
+  status.disk_recovery =
+      status.is_committing ? DiskRecovery::kNone : find_disk_recovery(status, config_);
   const monitoring::ClusterLinks links = collect_links(status);
   status.critical_zones = monitoring::find_critical_zones(links, config_);
   const monitoring::FailureTolerance tolerance = compute_combined_tolerance(links, quorums);

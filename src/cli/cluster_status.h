@@ -21,6 +21,10 @@ struct NodeStatus {
   [[nodiscard]] bool is_committing() const {
     return metrics && metrics->get_value("committing") != 0;
   }
+  // It waits to rejoin with a disk that may lack acknowledged orders.
+  [[nodiscard]] bool has_lost_store() const {
+    return get_state() == "waiting" && metrics->get_value("store_lost") != 0;
+  }
 };
 
 struct StandbyStatus {
@@ -36,6 +40,8 @@ struct StandbyStatus {
 };
 // Why the standby site keeps this one from trading.
 enum class SiteFenceState : uint8_t { kNone, kAwaitingStandby, kFenced, kReplaced };
+// The command that trading waits for, unless a memory node returns with an intact disk.
+enum class DiskRecovery : uint8_t { kNone, kVoteFromDisk, kAcceptLoss };
 
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
@@ -60,8 +66,10 @@ struct ClusterStatus {
   // The log's active format; 0 if it is unknown.
   uint64_t log_format = 0;
   bool is_committing = false;
-  // Trading waits for `admin vote-from-disk`, unless another memory node starts.
-  bool needs_disk_vote = false;
+  // The operator has suspended all clients, apart from exceptions.
+  bool is_halted = false;
+  uint64_t suspended_client_count = 0;
+  DiskRecovery disk_recovery = DiskRecovery::kNone;
   SiteFenceState site_fence = SiteFenceState::kNone;
   // How many more nodes of each kind can fail while trading continues.
   uint32_t tolerable_replica_failures = 0;

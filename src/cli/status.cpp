@@ -20,10 +20,23 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::string_view kDiskVoteCommand = "fenceline admin vote-from-disk";
-constexpr std::string_view kDiskVoteReason =
-    "Too few memory nodes have returned to make up for a disk that was rolled back. Start another "
-    "memory node or, if no data directory was restored from a snapshot or an older copy, run";
+struct RecoveryText {
+  std::string_view command;
+  std::string_view reason;
+};
+
+// Indexed by DiskRecovery.
+constexpr auto kRecoveryTexts = std::to_array<RecoveryText>({
+    {},
+    {"fenceline admin vote-from-disk",
+     "Too few memory nodes have returned to make up for a disk that was rolled back. Start another "
+     "memory node or, if no data directory was restored from a snapshot or an older copy, run"},
+    {"fenceline admin accept-loss",
+     "No majority of the memory nodes has an intact disk. Mount any missing data volume and "
+     "restart its node or, "
+     "if those disks are lost, follow \"Three or more disks are lost\" in "
+     "docs/runbooks/recovery.md, which gives up any order that no copy holds, with"},
+});
 
 constexpr std::string_view kStandbyVoteCommand = "fenceline admin vote-without-standby";
 
@@ -101,6 +114,9 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
     json["committing"] = node.is_committing();
   }
   json["version"] = get_node_release(node).version;
+  if (node.node.role == Role::kMemoryNode) {
+    json["store_lost"] = node.has_lost_store();
+  }
   if (node.node.role != Role::kReplica) {
     json["disk_space_low"] =
         monitoring::assess_node_health(node.node.role, *node.metrics).is_disk_space_low;
@@ -139,6 +155,18 @@ Json convert_standby_to_json(const config::ClusterConfig& config, const ClusterS
   return json;
 }
 
+const RecoveryText& get_recovery_text(const ClusterStatus& status) {
+  return kRecoveryTexts.at(static_cast<size_t>(status.disk_recovery));
+}
+
+Json convert_required_command_to_json(const ClusterStatus& status) {
+  if (status.site_fence == SiteFenceState::kAwaitingStandby) {
+    return kStandbyVoteCommand;
+  }
+  return status.disk_recovery == DiskRecovery::kNone ? Json()
+                                                     : Json(get_recovery_text(status).command);
+}
+
 std::string format_json(const config::ClusterConfig& config, const StatusReport& report) {
   const auto& [status, replacing_generation, readers] = report;
   const std::optional<Epoch>& epoch = status.epoch;
@@ -158,10 +186,9 @@ std::string format_json(const config::ClusterConfig& config, const StatusReport&
         {"max_age_seconds", std::chrono::duration<double>(status.retention.max_age).count()},
         {"min_age_seconds", std::chrono::duration<double>(status.retention.min_age).count()}}},
       {"committing", status.is_committing},
-      {"required_command", status.site_fence == SiteFenceState::kAwaitingStandby
-                               ? Json(kStandbyVoteCommand)
-                           : status.needs_disk_vote ? Json(kDiskVoteCommand)
-                                                    : Json()},
+      {"halted", status.is_halted},
+      {"suspended_clients", status.suspended_client_count},
+      {"required_command", convert_required_command_to_json(status)},
       {"site_fence", kSiteFenceNames.at(static_cast<size_t>(status.site_fence))},
       {"tolerable_failures",
        {{"replicas", status.tolerable_replica_failures},
@@ -230,10 +257,26 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
     text += fmt::format(", {} MiB to copy ({}% done)", remaining_bytes / kMiB,
                         100 * disk_bytes / (disk_bytes + remaining_bytes));
   }
+  if (node.has_lost_store()) {
+    text += ", DISK EMPTY, OLD OR DAMAGED";
+  }
   if (monitoring::assess_node_health(node.node.role, metrics).is_disk_space_low) {
     text += ", DISK SPACE LOW";
   }
   return text;
+}
+
+// Such as "no link to replica-1 or memory-0, ". It omits the peers that do not answer.
+std::string describe_missing_links(const NodeStatus& node, const std::vector<NodeStatus>& servers) {
+  std::vector<std::string> names;
+  for (const NodeStatus& peer : servers) {
+    if (node.node.role == Role::kReplica && peer.node.role != Role::kMirror && peer.metrics &&
+        peer.node != node.node &&
+        node.metrics->get_value("node_link_up", to_string(peer.node)) == 0) {
+      names.push_back(to_string(peer.node));
+    }
+  }
+  return names.empty() ? "" : fmt::format("no link to {}, ", fmt::join(names, " or "));
 }
 
 std::string format_servers(const config::ClusterConfig& config,
@@ -243,10 +286,12 @@ std::string format_servers(const config::ClusterConfig& config,
   for (const NodeStatus& node : servers) {
     const bool is_stalled =
         !is_standby && node.metrics && node.node.role != Role::kMirror && !node.is_committing();
-    text += fmt::format("{:<10} {:<21} {:<12} {}{}{}\n", to_string(node.node),
-                        to_string(config.get_node(node.node).get_address()), node.get_state(),
-                        is_stalled ? "NOT COMMITTING, " : "", describe_node(node, last_slot),
-                        node.metrics ? ", version " + get_node_release(node).version : "");
+    text +=
+        fmt::format("{:<10} {:<21} {:<12} {}{}{}\n", to_string(node.node),
+                    to_string(config.get_node(node.node).get_address()), node.get_state(),
+                    is_stalled ? "NOT COMMITTING, " + describe_missing_links(node, servers) : "",
+                    describe_node(node, last_slot),
+                    node.metrics ? ", version " + get_node_release(node).version : "");
   }
   return text;
 }
@@ -284,8 +329,14 @@ std::string format_table(const config::ClusterConfig& config, const StatusReport
                             : "");
   }
   text += kSiteFenceTexts.at(static_cast<size_t>(status.site_fence));
-  if (status.needs_disk_vote) {
-    text += fmt::format("{} `{}`\n", kDiskVoteReason, kDiskVoteCommand);
+  if (status.disk_recovery != DiskRecovery::kNone) {
+    const RecoveryText& recovery = get_recovery_text(status);
+    text += fmt::format("{} `{}`\n", recovery.reason, recovery.command);
+  }
+  if (status.is_halted || status.suspended_client_count != 0) {
+    text += fmt::format("{}Suspended clients: {}; see `fenceline admin list-clients`\n",
+                        status.is_halted ? "The operator has HALTED trading. " : "",
+                        status.suspended_client_count);
   }
   if (status.epoch) {
     text += fmt::format("Leader replica-{}, term {}, round {}, {} path\n",

@@ -22,8 +22,9 @@ void collect_health_metrics(const ReplicaContext& context,
   }
   const bool has_recent_decision =
       last_decision_time > context.host.get_time() - memory::kActivityWindow;
-  metrics.add_gauge("committing", has_recent_decision && active_replicas[context.self.value] &&
-                                      active_replicas.count() >= quorums.witness);
+  metrics.add_gauge("cluster_committing", has_recent_decision &&
+                                              active_replicas[context.self.value] &&
+                                              active_replicas.count() >= quorums.witness);
 
   learner::NodeSet replicas = context.links.get_available_replicas();
   // Without decisions a working follower has nothing to echo.

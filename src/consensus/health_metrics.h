@@ -9,7 +9,7 @@
 
 namespace fenceline::consensus {
 
-// Adds `committing` and `tolerable_failures`.
+// Adds `cluster_committing` and `tolerable_failures`.
 void collect_health_metrics(const ReplicaContext& context,
                             std::optional<TimePoint> last_decision_time, Metrics& metrics);
 

@@ -85,6 +85,7 @@ void RateMeter::collect_metrics(Metrics& metrics) const {
   const config::ClientSet& suspended = controls.suspended_clients;
   const size_t listed_count = std::ranges::count_if(
       suspended.clients, [&](ClientId client) { return client.value < client_count; });
+  metrics.add_gauge("halted", suspended.is_complement);
   metrics.add_gauge("suspended_clients",
                     suspended.is_complement ? client_count - listed_count : listed_count);
 }

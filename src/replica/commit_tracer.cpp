@@ -63,6 +63,17 @@ void CommitTracer::on_own_entries(TimePoint now) {
   }
 }
 
+// A silent leader resumes with one heartbeat. If a second one follows before the next sample, it
+// had kept writing, and this process or the reports were late. An idle follower has no deadline by
+// which to tell those two apart.
+void CommitTracer::check_late_batch(TimePoint now, bool is_heartbeat) {
+  if (is_heartbeat && late_heartbeat_epoch_ == log_.get_epoch()) {
+    slow_commits_.discard_waits(WaitCause::kLeader);
+  }
+  const bool is_late = next_batch_time_ <= now - slow_commit_age_;
+  late_heartbeat_epoch_ = is_heartbeat && is_late ? std::optional(log_.get_epoch()) : std::nullopt;
+}
+
 void CommitTracer::record_peer_progress(TimePoint now) {
   if (write_delays_.has_marks()) {
     write_delays_.record_progress([&](uint32_t index) { return get_node_position(index); }, now);
@@ -80,6 +91,7 @@ void CommitTracer::take_sample(TimePoint now) {
     wait_slot_ = context_.state.get_last_slot();
   }
   sampled_leader_ = log_.get_leader();
+  late_heartbeat_epoch_.reset();
   const TimePoint previous_time = std::exchange(sample_time_, now);
   if (start_time > now - slow_commit_age_) {
     slow_commits_.end_wait();

@@ -28,7 +28,12 @@ class CommitTracer {
     }
   }
   void on_proposal(TimePoint now);
-  void on_batch(TimePoint now) { next_batch_time_ = now + heartbeat_interval_; }
+  void on_batch(TimePoint now, bool is_heartbeat) {
+    if (slow_commits_.is_waiting()) {
+      check_late_batch(now, is_heartbeat);
+    }
+    next_batch_time_ = now + heartbeat_interval_;
+  }
   void on_term_change(TimePoint now);
   // The state's last entry is of an own bundle.
   void on_own_entries(TimePoint now);
@@ -59,6 +64,7 @@ class CommitTracer {
   };
 
   void record_peer_progress(TimePoint now);
+  void check_late_batch(TimePoint now, bool is_heartbeat);
   void take_sample(TimePoint now);
   // Each keeps its goal until a quorum has reached it, and then takes the newest one.
   [[nodiscard]] Wait update_mac_wait();
@@ -98,6 +104,8 @@ class CommitTracer {
   TimePoint wait_start_time_;
   uint64_t wait_slot_ = 0;
   ReplicaId sampled_leader_;
+  // The epoch of the last batch, if that was a heartbeat which has ended a slow wait.
+  std::optional<Epoch> late_heartbeat_epoch_;
   SlowCommitLog slow_commits_;
 };
 

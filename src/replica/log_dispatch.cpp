@@ -27,7 +27,7 @@ void ReplicaCore::on_batch(const learner::DecidedBatch& batch) {
     apply_batch(batch);
   }
   query_service_.on_batch(batch);
-  commit_tracer_.on_batch(context_.host.get_time());
+  commit_tracer_.on_batch(context_.host.get_time(), /*is_heartbeat=*/batch.payload.empty());
   lease_timer_.record_batch(context_.host.get_time(), state_.get_lease_time());
   if (!peers_.has_witness_quorum() || log_.is_catching_up()) {
     lease_timer_.discard_excess_lead();

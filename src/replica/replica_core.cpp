@@ -98,20 +98,29 @@ bool ReplicaCore::is_key_replaced() const {
   return node != nullptr && node->key_version > config_.replicas[context_.self.value].key_version;
 }
 
+// A replica that has just started or resumed needs a status interval to hear from its peers.
+bool ReplicaCore::has_lasting_stall() const {
+  return stall_start_time_ &&
+         context_.host.get_time() - *stall_start_time_ > sequencer::kStatusInterval;
+}
+
 void ReplicaCore::report_stall() {
   const TimePoint now = context_.host.get_time();
   if (now < stall_sample_time_) {
     return;
   }
+  learner::RemoteMemory& remote_memory = log_.get_memory_client().get_remote();
+  // A minority of the memory nodes takes this replica's echoes, and shows it what others decide.
+  const bool can_join_quorum = remote_memory.has_active_majority() && !is_key_replaced();
   const bool is_stalled =
       stall_detector_.add_sample(now, peers_.get_running_replicas(),
                                  bundles_.get_timing(context_.self).oldest_start_time, counters_) ||
-      is_key_replaced();
+      !can_join_quorum;
   stall_start_time_ = is_stalled ? std::optional(stall_start_time_.value_or(now)) : std::nullopt;
-  // A replica that has just started or resumed needs a status interval to hear from its peers.
-  const bool should_report = now - stall_start_time_.value_or(now) > sequencer::kStatusInterval;
+  const bool should_report =
+      has_lasting_stall() && !(can_join_quorum && stall_detector_.may_serve_trading_client(now));
   if (std::exchange(is_stall_reported_, should_report) != should_report) {
-    log_.get_memory_client().get_remote().set_standing_request(memory::StallReport{should_report});
+    remote_memory.set_standing_request(memory::StallReport{should_report});
   }
   // The end of a stall is reported at once.
   stall_sample_time_ = is_stalled ? now : now + StallDetector::kSamplePeriod;
@@ -220,6 +229,8 @@ TimePoint ReplicaCore::advance_shutdown() {
 
 void ReplicaCore::collect_metrics(Metrics& metrics) const {
   log_.collect_metrics(metrics);
+  metrics.add_gauge("committing",
+                    metrics.get_value("cluster_committing") != 0 && !has_lasting_stall());
   counters_.collect_metrics(metrics);
   metrics.add_gauge("last_slot", state_.get_last_slot());
   metrics.add_gauge("key_replaced", is_key_replaced());

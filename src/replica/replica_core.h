@@ -87,6 +87,7 @@ class ReplicaCore final : public wire::Endpoint,
   [[nodiscard]] bool can_leader_backdate() const;
   [[nodiscard]] bool should_ignore_client_frame(ByteView frame);
   TimePoint poll_log();
+  [[nodiscard]] bool has_lasting_stall() const;
   void report_stall();
   void publish_access_list();
   TimePoint publish_status();

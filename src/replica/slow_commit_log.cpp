@@ -54,13 +54,17 @@ void SlowCommitLog::record_wait(const WaitTarget& target, Duration duration, Dur
   }
 }
 
-void SlowCommitLog::reassign_waits(WaitCause cause, const WaitTarget& target) {
+Duration SlowCommitLog::discard_waits(WaitCause cause) {
   Duration sum{};
   std::erase_if(durations_, [&](const auto& part) {
     sum += part.first.first == cause ? part.second : Duration::zero();
     return part.first.first == cause;
   });
-  if (sum > Duration::zero()) {
+  return sum;
+}
+
+void SlowCommitLog::reassign_waits(WaitCause cause, const WaitTarget& target) {
+  if (const Duration sum = discard_waits(cause); sum > Duration::zero()) {
     durations_[{target.cause, target.nodes.to_ullong()}] += sum;
   }
 }

@@ -35,6 +35,8 @@ class SlowCommitLog {
   void record_wait(const WaitTarget& target, Duration duration, Duration age, uint64_t last_slot);
   // What the current commit has waited for `cause` counts for `target` instead.
   void reassign_waits(WaitCause cause, const WaitTarget& target);
+  // Forgets what the current commit has waited for `cause`, and returns that duration.
+  Duration discard_waits(WaitCause cause);
   [[nodiscard]] bool is_waiting() const { return !durations_.empty(); }
   // No commit is slow any more.
   void end_wait();

@@ -42,6 +42,10 @@ bool StallDetector::has_trading_client(TimePoint now) const {
          });
 }
 
+bool StallDetector::may_serve_trading_client(TimePoint now) const {
+  return std::popcount(running_replicas_) > 1 && has_trading_client(now);
+}
+
 bool StallDetector::add_sample(TimePoint now, session::ReplicaMask running_replicas,
                                std::optional<TimePoint> oldest_bundle_time,
                                sequencer::Counters& counters) {

@@ -34,6 +34,9 @@ class StallDetector {
   [[nodiscard]] bool add_sample(TimePoint now, session::ReplicaMask running_replicas,
                                 std::optional<TimePoint> oldest_bundle_time,
                                 sequencer::Counters& counters);
+  // Whether a client trades through an ingress to which this replica may supply its MACs. A stall
+  // of this replica's own clients is then no outage.
+  [[nodiscard]] bool may_serve_trading_client(TimePoint now) const;
 
  private:
   // The period in which requests of one kind have arrived and none has got a quorum of MACs.

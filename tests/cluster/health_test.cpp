@@ -132,6 +132,39 @@ TEST_F(HealthTest, ReplicaWhoseKeyTheLogHasReplacedDoesNotCount) {
   EXPECT_TRUE(wait_for_sample({Role::kReplica, 1}, "tolerable_failures{role=\"replica\"} 1"));
 }
 
+TEST_F(HealthTest, HaltAndSuspensionsAreShown) {
+  start_cluster();
+  EXPECT_THAT(run_successfully({"status"}), testing::Not(HasSubstr("Suspended")));
+  run_successfully({"admin", "suspend-client", "--client", "1"});
+  ASSERT_TRUE(wait_until([&] { return read_status()["suspended_clients"] == 1; }));
+  EXPECT_EQ(read_status()["halted"], false);
+  run_successfully({"admin", "suspend-client", "--all", "--except", "0"});
+  ASSERT_TRUE(wait_until([&] { return read_status()["halted"] == true; }));
+  EXPECT_TRUE(
+      wait_until([&] { return run_successfully({"status"}).find("HALTED") != std::string::npos; }));
+  run_successfully({"admin", "resume-client", "--all"});
+  EXPECT_TRUE(wait_until([&] {
+    const Json status = read_status();
+    return status["halted"] == false && status["suspended_clients"] == 0;
+  }));
+}
+
+TEST_F(HealthTest, AcceptLossIsNamedOnlyOnceNoMajorityOfDisksCanReturn) {
+  start_cluster();
+  get_cluster().kill_nodes(
+      {{Role::kMemoryNode, 2}, {Role::kMemoryNode, 3}, {Role::kMemoryNode, 4}});
+  for (const uint32_t index : {2, 3, 4}) {
+    EXPECT_EQ(read_status()["required_command"], nullptr);
+    require_value(get_cluster().erase_disk({index}));
+    require_value(get_cluster().start_node({Role::kMemoryNode, index}));
+    ASSERT_TRUE(wait_until(
+        [&] { return read_status()["memory_nodes"][index].value("store_lost", false); }));
+  }
+  EXPECT_TRUE(wait_until(
+      [&] { return read_status()["required_command"] == "fenceline admin accept-loss"; }));
+  EXPECT_THAT(run_successfully({"status"}), HasSubstr("DISK EMPTY"));
+}
+
 TEST_F(HealthTest, MetricsPassPromtool) {
   start_cluster();
   for (const Principal node : {find_leader(), find_follower(), kMemoryNode}) {

@@ -66,6 +66,39 @@ TEST_F(HealthScenario, FalseMacsThatStopAllTradingCauseAnAlarm) {
   EXPECT_TRUE(simulation.wait_until([&] { return count_committing_replicas() == 0; }));
 }
 
+TEST_F(HealthScenario, ReplicasWithoutAMemoryMajorityCountAsFailed) {
+  simulation.get_network().disconnect_groups(simulation.get_replicas({3, 4}),
+                                             simulation.get_memory_nodes({0, 1, 2}));
+  simulation.run_for(4s);
+  EXPECT_EQ(count_committing_replicas(), 3U);
+  EXPECT_EQ(sum_metric(simulation.get_replicas(), "tolerable_failures", "replica"), 0U);
+  simulation.get_replica(2).crash();
+  simulation.run_for(4s);
+  EXPECT_EQ(count_committing_replicas(), 0U);
+  EXPECT_EQ(sum_metric(simulation.get_memory_nodes(), "committing"), 0U);
+}
+
+TEST_F(HealthScenario, TradingThroughTheOnlyConnectedIngressIsNoOutage) {
+  for (const uint32_t index : {1, 2, 3}) {
+    for (uint32_t peer_index = index + 1; peer_index < 5; ++peer_index) {
+      simulation.get_network().disconnect_groups({&simulation.get_replica(index)},
+                                                 {&simulation.get_replica(peer_index)});
+    }
+  }
+  simulation.run_for(4s);
+  EXPECT_EQ(sum_metric(simulation.get_memory_nodes(), "committing"), 0U) << "replica 0 may lie";
+  simulation.start_load();
+  simulation.run_for(10s);
+  EXPECT_EQ(sum_metric(simulation.get_memory_nodes(), "committing"), 5U);
+  EXPECT_EQ(sum_metric(simulation.get_replicas(), "cluster_committing"), 5U);
+  EXPECT_EQ(count_committing_replicas(), 1U);
+
+  simulation.get_replica(0).crash();
+  simulation.run_for(4s);
+  EXPECT_EQ(sum_metric(simulation.get_memory_nodes(), "committing"), 0U);
+  EXPECT_EQ(sum_metric(simulation.get_replicas(), "cluster_committing"), 0U);
+}
+
 // Expected to fail: only a client can check a MAC.
 TEST_F(HealthScenario, IdleClusterIgnoresAFalseAccusation) {
   simulation.get_replica(2).crash();

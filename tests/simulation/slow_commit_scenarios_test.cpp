@@ -140,6 +140,28 @@ TEST_F(SlowCommitScenario, ToleratedPausesShowOnlyInThePeersDelays) {
   EXPECT_EQ(count_acknowledgments_above_100_ms(), 0U);
 }
 
+TEST_F(SlowCommitScenario, IdleFollowerDoesNotBlameTheLeaderForItsOwnShortPause) {
+  simulation.stop_load();
+  simulation.run_for(1s);
+  for (Duration pause = 30ms; pause < 100ms; pause += 3ms) {
+    simulation.get_replica(2).pause();
+    simulation.run_for(pause);
+    simulation.get_replica(2).resume();
+    simulation.run_for(500ms);
+  }
+  EXPECT_THAT(list_causes(2), testing::Not(testing::Contains("leader")));
+}
+
+TEST_F(SlowCommitScenario, IdleFollowersBlameTheLeaderForItsShortPause) {
+  simulation.stop_load();
+  simulation.run_for(1s);
+  simulation.get_replica(0).pause();
+  simulation.run_for(60ms);
+  simulation.get_replica(0).resume();
+  simulation.run_for(500ms);
+  EXPECT_THAT(list_causes(2), ElementsAre("leader"));
+}
+
 TEST_F(SlowCommitScenario, IdleClusterHasNoSlowCommit) {
   simulation.stop_load();
   simulation.run_for(3s);

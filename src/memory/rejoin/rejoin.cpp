@@ -142,6 +142,9 @@ void Rejoin::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("store_current", is_current ? 1 : 0);
   metrics.add_gauge("store_unverified", !is_current && control.disk_trust == DiskTrust::kSynced &&
                                             control.lost_epoch < checkpoint_epoch);
+  metrics.add_gauge("store_lost", control.is_waiting && !is_first_start_ &&
+                                      (control.disk_trust == DiskTrust::kLossy ||
+                                       control.disk_trust == DiskTrust::kOutdated));
   metrics.add_counter("rejoins_total", abstention_count_, {"method", "abstention"});
   metrics.add_counter("rejoins_total", disk_vote_count_, {"method", "disk"});
   for (MemoryNodeId id; id.value < context_.config.get_memory_node_count(); ++id.value) {

@@ -6,9 +6,7 @@ With --control the two replicas are killed instead.
 from cluster_harness import Cluster, wait_until
 from operator_support import drop_packets, start_nodes_in_groups
 from prometheus_support import list_active_site_jobs, list_alerts, start_prometheus
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def list_cluster_alerts() -> list[str]:

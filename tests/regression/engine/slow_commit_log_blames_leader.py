@@ -7,9 +7,9 @@ import signal
 import time
 
 from cluster_harness import Cluster
-from verdict import IS_CONTROL, expect_failure, finish
+from verdict import IS_CONTROL, finish
 
-expect_failure()
+PATTERN = r"mostly waiting for (the leader|this process)"
 
 with Cluster("--durability", "memory") as cluster:
     cluster.start_all()
@@ -17,15 +17,18 @@ with Cluster("--durability", "memory") as cluster:
     causes = []
     for _ in range(8):
         follower = (cluster.status()["leader"] + 2) % 5
-        offset = len(cluster.log("replica", follower))
+        offsets = [len(cluster.log("replica", index)) for index in range(5)]
         cluster.nodes["replica", follower].send_signal(signal.SIGSTOP)
         time.sleep(0.3 if IS_CONTROL else 0.05)
         cluster.nodes["replica", follower].send_signal(signal.SIGCONT)
         time.sleep(1.5)
-        causes += re.findall(
-            r"mostly waiting for (the leader|this process)",
-            cluster.log("replica", follower)[offset:],
-        )
+        new_causes = [
+            re.findall(PATTERN, cluster.log("replica", index)[offset:])
+            for index, offset in enumerate(offsets)
+        ]
+        # On a busy machine the leader can really be late, and other replicas then say so too.
+        if sum("the leader" in found for found in new_causes) < 2:
+            causes += new_causes[follower]
     finish(
         causes.count("the leader") < 3,
         f"expected that the paused follower names itself or nobody; got {causes}",

@@ -5,9 +5,7 @@ With --control there is no halt.
 import re
 
 from cluster_harness import Cluster, run_checked
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster() as cluster:
     cluster.start_all()
