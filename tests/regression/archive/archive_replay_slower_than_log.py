@@ -15,7 +15,7 @@ LOCATION = "s3://venue/orders"
 LATENCY_SECONDS = 0.08
 LOAD_SECONDS = 30
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 with Cluster(tuning={**SMALL, **STABLE}) as cluster:
     store = MockS3()
@@ -56,4 +56,5 @@ with Cluster(tuning={**SMALL, **STABLE}) as cluster:
         f"expected a replay of {history_seconds:.1f} s of history in less time; got "
         f"{replay_seconds:.1f} s with {dict(Counter(kind for kind, _ in store.requests))} "
         f"(`export` read the whole archive in {export_seconds:.1f} s)",
+        is_within_ceiling=len(rows) == end_slot and replay_seconds < 90,
     )

@@ -19,7 +19,7 @@ BUSY_CLIENT_COUNT, QUIET_CLIENT_COUNT, ORDER_COUNT = 200, 200, 20
 LOAD_SECONDS, ORDERS_PER_SECOND, RERUN_TIMEOUT = 45, 100_000, 80
 QUIET_CLIENTS = range(BUSY_CLIENT_COUNT, BUSY_CLIENT_COUNT + QUIET_CLIENT_COUNT)
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 
 def connect_clients(cluster_directory: Path, first_order_number: int) -> list[AsyncClient]:
@@ -103,4 +103,5 @@ with Cluster(clients=BUSY_CLIENT_COUNT + QUIET_CLIENT_COUNT) as cluster:
         f"expected all {QUIET_CLIENT_COUNT} new orders acknowledged within 5 s, got"
         f" {timely_count} within 5 s and {len(waits)} within"
         f" {max(waits, default=RERUN_TIMEOUT):.1f} s",
+        is_within_ceiling=len(waits) == QUIET_CLIENT_COUNT and max(waits) < 60,
     )

@@ -17,7 +17,7 @@ BUSY_CLIENT_COUNT, READER_COUNT, ORDER_COUNT = 200, 100, 20
 LOAD_SECONDS, READS_PER_SECOND, RERUN_TIMEOUT = 45, 100, 60
 RERUN_CLIENT = BUSY_CLIENT_COUNT + READER_COUNT
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 
 async def commit_orders(client: AsyncClient) -> list[int]:
@@ -81,5 +81,7 @@ with Cluster(clients=RERUN_CLIENT + 1) as cluster:
     cluster.start_all()
     rerun_wait = asyncio.run(run_scenario(cluster))
     finish(
-        rerun_wait < 5, f"expected the new order acknowledged within 5 s, got {rerun_wait:.1f} s"
+        rerun_wait < 5,
+        f"expected the new order acknowledged within 5 s, got {rerun_wait:.1f} s",
+        is_within_ceiling=rerun_wait < 30,
     )

@@ -34,4 +34,5 @@ with Cluster() as cluster:
         f"expected a close within {MAX_CLOSE_SECONDS} s of the last packet; got "
         f"{close_seconds:.1f} s, {len(member.messages)} committed orders and the closes "
         f"{read_close_causes(cluster).get(1, [])}",
+        is_within_ceiling=close_seconds < 60,
     )

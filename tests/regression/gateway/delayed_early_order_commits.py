@@ -12,7 +12,7 @@ from gateway_support import Gateway, encode_packets, read_log_records, write_log
 from raw_login import send_login
 from verdict import IS_CONTROL, expect_failure, finish
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 
 def run_nft(commands: str) -> None:
@@ -37,4 +37,8 @@ with Cluster() as cluster:
     run_nft("delete table inet delay")
     time.sleep(5)
     payloads = [record["payload"] for record in read_log_records(cluster) if "slot" in record]
-    finish(not payloads, f"expected no order in the log; got {payloads}")
+    finish(
+        not payloads,
+        f"expected no order in the log; got {payloads}",
+        is_within_ceiling=payloads == ["early order"],
+    )

@@ -19,7 +19,7 @@ from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 MEMBER_COUNT, TIMEOUT_SECONDS, GATEWAY_ADDRESS = 100, 90, "10.9.0.50"
 MAX_WAIT_SECONDS = 5
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 message_times: list[float] = []
 rejections: list[bytes] = []
 connections: list[socket.socket] = []
@@ -79,4 +79,5 @@ with NamespaceCluster(clients=20) as cluster:
         f"expected {MEMBER_COUNT} resumed members within {MAX_WAIT_SECONDS} s and no rejection; got"
         f" {len(message_times)} after {wait_seconds:.1f} s, {len(rejections)} rejections and"
         f" {link['stats64']['tx']['bytes'] >> 20} MiB on the gateway's link",
+        is_within_ceiling=len(message_times) == MEMBER_COUNT and wait_seconds < 60,
     )

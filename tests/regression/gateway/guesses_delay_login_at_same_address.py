@@ -37,4 +37,5 @@ with Cluster() as cluster:
         member.is_accepted and login_seconds <= MAX_LOGIN_SECONDS,
         f"expected Login Accepted within {MAX_LOGIN_SECONDS} s; got {member.describe_state()} "
         f"after {login_seconds:.1f} s",
+        is_within_ceiling=member.is_accepted and login_seconds < 75,
     )

@@ -58,4 +58,5 @@ with Cluster(tuning=SMALL) as cluster:
     finish(
         attempts[-1].first_number == 1,
         f"expected Login Accepted at 1 within 30 s; got {attempts[-1].describe_state()}",
+        is_within_ceiling=not attempts[-1].is_accepted and cluster.submit(timeout=30)[0] == 0,
     )

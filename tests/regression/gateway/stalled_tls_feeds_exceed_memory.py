@@ -19,7 +19,7 @@ from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 READER_COUNT = 2000
 MAX_GROWTH_MIB = 370 + READER_COUNT // 2
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 
 def get_resident_mib(gateway: Gateway) -> int:
@@ -74,4 +74,5 @@ with Cluster() as cluster:
     finish(
         growth_mib <= MAX_GROWTH_MIB * 1.1,
         f"expected growth of at most about {MAX_GROWTH_MIB} MiB; got {growth_mib} MiB",
+        is_within_ceiling=growth_mib < 2 * MAX_GROWTH_MIB,
     )

@@ -36,4 +36,5 @@ with Cluster(tuning=SMALL) as cluster:
         attempts[-1].is_accepted,
         f"expected Login Accepted within 20 s; got {attempts[-1].describe_state()} and health "
         f"{gateway.get_health()}",
+        is_within_ceiling=gateway.get_health()[0] == 503,
     )

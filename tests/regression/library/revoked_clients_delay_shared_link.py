@@ -16,7 +16,7 @@ REVOKED_COUNT = 200
 MAX_LATENCY_SECONDS = 5
 ATTEMPT_COUNT = 5
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 
 async def measure_first_order(directory: str) -> tuple[str, float]:
@@ -46,4 +46,5 @@ with Cluster(clients=REVOKED_COUNT + 1) as cluster:
         status == "COMMITTED" and latency < MAX_LATENCY_SECONDS,
         f"expected the valid client's first order COMMITTED within {MAX_LATENCY_SECONDS} s; "
         f"got {status} after {latency} s",
+        is_within_ceiling=status == "COMMITTED" and latency < 45,
     )

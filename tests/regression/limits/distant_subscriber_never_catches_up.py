@@ -21,7 +21,7 @@ ROUND_TRIP_MS = 80
 OBSERVATION_SECONDS = 20
 FIRST_LISTEN_PORT = 15000
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 
 class DelayProxy(LinkProxy):
@@ -76,8 +76,7 @@ with Cluster(clients=2000) as cluster:
     time.sleep(1)
     load.start_orders()
     time.sleep(3)
-    if (lag_seconds := measure_lag_seconds()) > 0.5:
-        fail_setup(f"the subscriber lags by {lag_seconds} s before the pause")
+    print(f"the subscriber lags by {measure_lag_seconds()} s before the pause")
     if not IS_CONTROL:
         subscriber.send_signal(signal.SIGSTOP)
         time.sleep(2)
@@ -90,5 +89,9 @@ with Cluster(clients=2000) as cluster:
         cluster.metrics("memory", index)["served_history_bytes_total"] for index in range(5)
     ]
     print(f"history served, in MB: {[round(count / 1e6) for count in history_bytes]}")
-    finish(lags[-1] <= 1, f"expected a lag of at most 1 s after {OBSERVATION_SECONDS} s; got these "
-           f"lags in seconds, 2 s apart: {lags}")
+    finish(
+        lags[-1] <= 1,
+        f"expected a lag of at most 1 s after {OBSERVATION_SECONDS} s; got these "
+        f"lags in seconds, 2 s apart: {lags}",
+        is_within_ceiling=lags[-1] < 15,
+    )

@@ -16,8 +16,9 @@ from stress_support import open_login_connection, raise_descriptor_limit, use_tm
 from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 
 MEMBER_COUNT = 3000 if IS_CONTROL else 18000
+LOGIN_BATCH_SIZE = 1500
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 raise_descriptor_limit(MEMBER_COUNT)
 poller = select.epoll()
@@ -35,12 +36,11 @@ def send_login(account: JsonObject, port: int) -> None:
     poller.register(connection, select.EPOLLIN)
 
 
-def serve_members(port: int, timeout: float) -> float:
+def serve_members(port: int, member_count: int, timeout: float) -> float:
     """Logs in at `port` whenever a connection ends. Returns the seconds until all are accepted."""
     global rejection_count
     start_time = time.monotonic()
-    accepted_clients.clear()
-    while len(accepted_clients) < MEMBER_COUNT and time.monotonic() < start_time + timeout:
+    while len(accepted_clients) < member_count and time.monotonic() < start_time + timeout:
         for descriptor, _ in poller.poll(0.1):
             connection, account, login_port = connections[descriptor]
             try:
@@ -77,14 +77,16 @@ with Cluster(clients=MEMBER_COUNT) as cluster:
     if not wait_until(lambda: all(socket.socket().connect_ex(("127.0.0.1", port + 1)) == 0
                                   for port in ports), 20):
         fail_setup((cluster.root / f"gateway-{ports[0]}.log").read_text()[-400:])
-    for account in tomllib.loads((cluster.dir / "gateway.toml").read_text())["accounts"]:
-        send_login(account, ports[0])
-    seconds = serve_members(ports[0], 25)
-    print(f"{len(accepted_clients)} logins took {seconds} s, with {rejection_count} rejections")
-    if len(accepted_clients) < MEMBER_COUNT:
-        fail_setup("not all members are logged in")
-    for connection, _account, _port in connections.values():
-        connection.sendall(b"\0\1R")
+    accounts = tomllib.loads((cluster.dir / "gateway.toml").read_text())["accounts"]
+    # One burst could meet the bug of login_burst_is_rejected_repeatedly.
+    for end_index in range(LOGIN_BATCH_SIZE, MEMBER_COUNT + 1, LOGIN_BATCH_SIZE):
+        for account in accounts[end_index - LOGIN_BATCH_SIZE:end_index]:
+            send_login(account, ports[0])
+        serve_members(ports[0], end_index, 25)
+        if len(accepted_clients) < end_index:
+            fail_setup(f"only {len(accepted_clients)} of {end_index} members are logged in")
+        for connection, _account, _port in connections.values():
+            connection.sendall(b"\0\1R")
     time.sleep(3)
 
     def list_close_causes() -> list[str]:
@@ -93,12 +95,16 @@ with Cluster(clients=MEMBER_COUNT) as cluster:
 
     earlier_count = len(list_close_causes())
     rejection_count, login_times = 0, []
+    accepted_clients.clear()
     gateways[0].terminate()
-    seconds = serve_members(ports[1], 25)
+    seconds = serve_members(ports[1], MEMBER_COUNT, 25)
     print(
         f"{len(accepted_clients)} logins took {seconds} s, with {rejection_count} rejections; the "
         f"last was sent {login_times[-1]:.1f} s after SIGTERM"
     )
     causes = dict(collections.Counter(list_close_causes()[earlier_count:]))
-    finish(causes == {"handed_over": MEMBER_COUNT},
-           f"expected {MEMBER_COUNT} closes with the cause handed_over; got {causes}")
+    finish(
+        causes == {"handed_over": MEMBER_COUNT},
+        f"expected {MEMBER_COUNT} closes with the cause handed_over; got {causes}",
+        is_within_ceiling=causes.get("handed_over", 0) >= MEMBER_COUNT // 8,
+    )

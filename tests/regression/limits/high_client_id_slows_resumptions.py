@@ -12,7 +12,7 @@ from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 
 BUSY_COUNT, QUIET_COUNT = 6000, 500
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 use_tmpfs()
 with Cluster(clients=BUSY_COUNT + QUIET_COUNT) as cluster:
@@ -42,6 +42,9 @@ with Cluster(clients=BUSY_COUNT + QUIET_COUNT) as cluster:
     wait_seconds = quiet.wait_for_sessions(timeout=40)
     print("ready in each second:", [row["ready"] for row in quiet.rows[0]],
           "replays:", cluster.count_replays())
-    finish(wait_seconds and wait_seconds < 5,
-           f"expected {QUIET_COUNT} resumed sessions within 5 s; got {quiet.get_latest()['ready']} "
-           f"after {wait_seconds or 40} s")
+    finish(
+        wait_seconds and wait_seconds < 5,
+        f"expected {QUIET_COUNT} resumed sessions within 5 s; got {quiet.get_latest()['ready']} "
+        f"after {wait_seconds or 40} s",
+        is_within_ceiling=wait_seconds is not None,
+    )

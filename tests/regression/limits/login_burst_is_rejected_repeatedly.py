@@ -16,7 +16,7 @@ from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 MEMBER_COUNT, GATEWAY_COUNT = 32768, 4
 TIMEOUT_SECONDS = 60
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 raise_descriptor_limit(MEMBER_COUNT // GATEWAY_COUNT)
 context = multiprocessing.get_context("fork")
@@ -72,6 +72,9 @@ with Cluster(clients=MEMBER_COUNT) as cluster:
     accepted_counts, rejected_counts, durations = zip(*(results.get(timeout=90) for _ in ports))
     log_lines = (cluster.root / f"gateway-{ports[0]}.log").read_text().splitlines()
     print(next((line for line in log_lines[10:] if "logged in" not in line), ""))
-    finish(sum(accepted_counts) == MEMBER_COUNT and sum(rejected_counts) == 0,
-           f"expected {MEMBER_COUNT} accepted logins and no rejection; got {sum(accepted_counts)} "
-           f"accepted and {sum(rejected_counts)} rejected in {max(durations)} s")
+    finish(
+        sum(accepted_counts) == MEMBER_COUNT and sum(rejected_counts) == 0,
+        f"expected {MEMBER_COUNT} accepted logins and no rejection; got {sum(accepted_counts)} "
+        f"accepted and {sum(rejected_counts)} rejected in {max(durations)} s",
+        is_within_ceiling=sum(accepted_counts) >= MEMBER_COUNT // 8,
+    )

@@ -15,7 +15,7 @@ CLIENT_COUNT = 32768
 OUTAGE_SECONDS = 8 if IS_CONTROL else 30
 PROCESS_COUNT = 4
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 use_tmpfs()
 with Cluster(clients=CLIENT_COUNT) as cluster:
@@ -37,4 +37,5 @@ with Cluster(clients=CLIENT_COUNT) as cluster:
         wait_seconds < 5,
         f"expected no order to wait 5 s after an outage of {OUTAGE_SECONDS} s; "
         f"got {wait_seconds:.1f} s, and term {cluster.status().get('term')}",
+        is_within_ceiling=wait_seconds < 20,
     )

@@ -12,7 +12,7 @@ from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 CLIENT_COUNT = 2000 if IS_CONTROL else 24000
 PROCESS_COUNT = 4
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 use_tmpfs()
 with Cluster(clients=CLIENT_COUNT) as cluster:
@@ -32,6 +32,9 @@ with Cluster(clients=CLIENT_COUNT) as cluster:
     end_time = time.monotonic()
     wait_seconds = load.measure_longest_wait(end_time, timeout=60)
     closed_count = load.get_latest()["closed"]
-    finish(wait_seconds < 5 and closed_count == 0,
-           f"expected no order to wait 5 s after `promote` returned, and no closed client; got "
-           f"{wait_seconds:.1f} s and {closed_count} closed clients {load.get_latest()['error']}")
+    finish(
+        wait_seconds < 5 and closed_count == 0,
+        f"expected no order to wait 5 s after `promote` returned, and no closed client; got "
+        f"{wait_seconds:.1f} s and {closed_count} closed clients {load.get_latest()['error']}",
+        is_within_ceiling=wait_seconds < 35,
+    )

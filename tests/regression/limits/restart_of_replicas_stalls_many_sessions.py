@@ -13,7 +13,7 @@ CLIENT_COUNT = 8192 if IS_CONTROL else 32768
 PROCESS_COUNT = 4
 RESTARTED_IDS = range(3)
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 use_tmpfs()
 with Cluster(clients=32768) as cluster:
@@ -34,4 +34,5 @@ with Cluster(clients=32768) as cluster:
     finish(
         wait_seconds < 5,
         f"expected no order to wait 5 s after the restart; got {wait_seconds:.1f} s",
+        is_within_ceiling=wait_seconds < 20,
     )

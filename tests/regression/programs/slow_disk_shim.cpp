@@ -1,5 +1,6 @@
 // A preloaded library that limits a process to 100 disk writes a second, of at most 64 KiB each,
-// while the file FAULT_FLAG exists.
+// while the file FAULT_FLAG exists. With LATENCY_MS it instead delays each write by that time, and
+// concurrent writes overlap.
 #include <dlfcn.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -33,7 +34,12 @@ ssize_t write_slowly(int descriptor, const void* data, size_t size, off_t offset
   static std::mutex disk_mutex;
   static std::chrono::steady_clock::time_point idle_time;
   const bool is_limited = ::access(std::getenv("FAULT_FLAG"), F_OK) == 0;
-  for (size_t position = 0; is_limited && position < size; position += kMaxOperationBytes) {
+  const char* const latency_ms = std::getenv("LATENCY_MS");
+  if (is_limited && latency_ms != nullptr) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::atoi(latency_ms)));
+  }
+  for (size_t position = 0; is_limited && latency_ms == nullptr && position < size;
+       position += kMaxOperationBytes) {
     std::unique_lock lock(disk_mutex);
     const auto completion_time = idle_time =
         std::max(idle_time, std::chrono::steady_clock::now()) + std::chrono::milliseconds(10);

@@ -31,4 +31,5 @@ with Cluster() as cluster:
         f"expected an acknowledgment within 15 s; got exit code {exit_code} after "
         f"{time.monotonic() - start_time:.1f} s, and required_command "
         f"{cluster.status()['required_command']!r}",
+        is_within_ceiling="vote-without-standby" in str(cluster.status()["required_command"]),
     )
