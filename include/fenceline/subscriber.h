@@ -49,6 +49,9 @@ class Subscriber {
   // The number of batches at the start of the log that hold nothing more to deliver. It is absent
   // until the Subscriber has reached slot SubscriberOptions::from_slot - 1.
   [[nodiscard]] std::optional<uint64_t> get_delivered_batch_count() const;
+  // Summarizes all sessions after those batches, in time linear in the number of clients. Every
+  // session event changes it. It is absent while the Subscriber is at another batch.
+  [[nodiscard]] std::optional<uint64_t> get_session_digest() const;
   // During on_session_event: the number of the batch that holds the event.
   [[nodiscard]] uint64_t get_event_batch() const;
   // After kOutOfRetention, the lowest SubscriberOptions::from_slot that retention still allows.

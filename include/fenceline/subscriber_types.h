@@ -168,6 +168,9 @@ struct SubscriberOptions {
   // Selects keys/subscriber-NAME.key. An empty name selects keys/subscriber.key, the shared key,
   // which the first rotation of the stream key revokes. A revocation gives on_error kUnauthorized.
   std::string name = {};
+  // The last value of Subscriber::get_session_digest before `delivered_batch_count` was saved. With
+  // it, the stream passes removed batches that held no slot and no session event.
+  std::optional<uint64_t> session_digest = std::nullopt;
 };
 
 }  // namespace fenceline

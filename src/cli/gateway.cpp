@@ -65,7 +65,15 @@ struct CopyOptions {
 };
 
 Result<> run_copy(const CopyOptions& options) {
-  FENCELINE_RETURN_IF_ERROR(gateway::copy_index(options.input_directory, options.output_directory));
+  const Result<uint64_t> damaged_count =
+      gateway::copy_index(options.input_directory, options.output_directory);
+  FENCELINE_RETURN_IF_ERROR(damaged_count);
+  if (*damaged_count > 0) {
+    return make_error(ErrorCode::kCorrupt,
+                      "{} chunks of the index are damaged; copy another gateway's index. The copy "
+                      "in {} has the right message counts, but cannot replay those chunks",
+                      *damaged_count, options.output_directory.string());
+  }
   write_output(
       fmt::format("Copied the index to {}. Start its gateway before retention passes it.\n",
                   options.output_directory.string()));

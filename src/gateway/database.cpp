@@ -4,6 +4,7 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
+#include <array>
 #include <system_error>
 #include <utility>
 
@@ -35,6 +36,31 @@ void Database::remove_files(const std::filesystem::path& path) {
   for (const char* suffix : {"-wal", "-shm", ""}) {
     ::unlink((path.string() + suffix).c_str());
   }
+}
+
+void Database::rename_files(const std::filesystem::path& path,
+                            const std::filesystem::path& new_path) {
+  for (const char* suffix : {"", "-wal", "-shm"}) {
+    std::ignore = ::rename((path.string() + suffix).c_str(), (new_path.string() + suffix).c_str());
+  }
+}
+
+void Database::remove_foreign_journal(const std::filesystem::path& path) {
+  // The header's write and read versions are 2 in WAL mode.
+  constexpr off_t kVersionOffset = 18;
+  constexpr std::array<uint8_t, 2> kRollbackVersions{1, 1};
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<uint8_t, 2> versions{};
+  if (::pread(file.get(), versions.data(), versions.size(), kVersionOffset) > 0 &&
+      versions == kRollbackVersions) {
+    ::unlink((path.string() + "-wal").c_str());
+    ::unlink((path.string() + "-shm").c_str());
+  }
+}
+
+void Database::keep_journal_files() {
+  int is_persistent = 1;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_PERSIST_WAL, &is_persistent);
 }
 
 void Database::recreate_file() {
@@ -82,20 +108,22 @@ void Database::run_statement(std::string_view sql, std::initializer_list<Paramet
   record_result(sqlite3_reset(statement));
 }
 
-bool Database::roll_back_if_disk_full() {
-  if (!std::exchange(is_disk_full_, false)) {
-    return false;
+std::optional<Database::WriteFailure> Database::roll_back_failed_write() {
+  const std::optional<WriteFailure> failure = std::exchange(write_failure_, std::nullopt);
+  if (!failure) {
+    return std::nullopt;
   }
   status_ = {};
   // SQLite may have rolled back already.
   if (sqlite3_get_autocommit(connection_.get()) == 0) {
     run_statement("ROLLBACK");
   }
-  return true;
+  return failure;
 }
 
 std::optional<Error> Database::take_read_error() {
-  if (!std::exchange(is_read_error_, false)) {
+  if (!std::exchange(is_read_error_, false) &&
+      (status_ || status_.error().code != ErrorCode::kCorrupt)) {
     return std::nullopt;
   }
   return std::exchange(status_, {}).error();
@@ -130,12 +158,15 @@ void Database::record_result(int code) {
          ::access(path_.c_str(), W_OK) == 0);
     // SQLite reports SQLITE_FULL only for ENOSPC from a write: not for a quota, a sync, the growth
     // of the -shm file or the creation of a file. After a failed COMMIT, only the file has errno.
-    is_disk_full_ = code == SQLITE_FULL ||
-                    (code == SQLITE_IOERR && is_out_of_space(get_last_errno())) ||
-                    ((code == SQLITE_IOERR || code == SQLITE_CANTOPEN) &&
-                     is_out_of_space(sqlite3_system_errno(connection_.get())));
+    const bool is_disk_full = code == SQLITE_FULL ||
+                              (code == SQLITE_IOERR && is_out_of_space(get_last_errno())) ||
+                              ((code == SQLITE_IOERR || code == SQLITE_CANTOPEN) &&
+                               is_out_of_space(sqlite3_system_errno(connection_.get())));
+    if (is_disk_full || code == SQLITE_IOERR || code == SQLITE_BUSY) {
+      write_failure_ = is_disk_full ? WriteFailure::kDiskFull : WriteFailure::kDiskError;
+    }
     status_ = make_error(is_corrupt ? ErrorCode::kCorrupt : ErrorCode::kSystem, "{}: {}",
-                         path_.string(), sqlite3_errstr(code));
+                         path_.string(), sqlite3_errstr(is_disk_full ? SQLITE_FULL : code));
   }
 }
 

@@ -69,6 +69,7 @@ IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes, bool
 }
 
 void IndexFile::create_tables() {
+  database_.keep_journal_files();
   database_.run_statement("PRAGMA journal_mode = WAL");
   database_.run_statement("PRAGMA synchronous = NORMAL");
   database_.run_statement("PRAGMA wal_autocheckpoint = 32");
@@ -87,6 +88,9 @@ void IndexFile::create_tables() {
   if (has_session_events_) {
     database_.run_statement(
         "CREATE TABLE IF NOT EXISTS batches (id INTEGER PRIMARY KEY, delivered_count, last_event)");
+    // It has no checksum, since a damaged digest only fails to prove a position.
+    database_.run_statement(
+        "CREATE TABLE IF NOT EXISTS sessions (id INTEGER PRIMARY KEY, delivered_count, digest)");
   }
   migration::upgrade_index_tables(database_, [this] {
     load_summary();
@@ -105,6 +109,12 @@ void IndexFile::load_summary() {
                             [&](const Row& row) {
                               state_.delivered_batch_count = row.get_integer(0);
                               state_.last_event_batch = row.get_integer(1);
+                              return true;
+                            });
+    // Release 0.4.0 changes the position and leaves this row.
+    database_.run_statement("SELECT digest FROM sessions WHERE delivered_count = ?",
+                            {state_.delivered_batch_count}, [&](const Row& row) {
+                              state_.session_digest = row.get_integer(0);
                               return true;
                             });
   }
@@ -156,6 +166,8 @@ void IndexFile::store_state(const IndexState& state) {
   if (has_session_events_) {
     database_.run_statement("REPLACE INTO batches VALUES (0, ?, ?)",
                             {state_.delivered_batch_count, state_.last_event_batch});
+    database_.run_statement("REPLACE INTO sessions VALUES (0, ?, ?)",
+                            {state_.delivered_batch_count, state_.session_digest});
   }
   store_summary_checksum();
 }
@@ -194,10 +206,17 @@ Result<IndexUpdate> IndexFile::read_summary() {
   return summary;
 }
 
+const char* IndexFile::get_write_problem() const {
+  if (!write_failure_) {
+    return nullptr;
+  }
+  return is_disk_full() ? kDiskFullMessage : kWriteErrorMessage;
+}
+
 Result<> IndexFile::start_update(IndexUpdate update) {
   FENCELINE_RETURN_IF_ERROR(continue_update(kNoDeadline));
-  if (is_disk_full_) {
-    return make_error(ErrorCode::kSystem, "{}", kDiskFullMessage);
+  if (write_failure_) {
+    return make_error(ErrorCode::kSystem, "{}", get_write_problem());
   }
   update_ = std::move(update);
   progress_ = {};
@@ -225,7 +244,7 @@ bool IndexFile::prepare_update() {
 Result<> IndexFile::continue_update(TimePoint deadline) {
   while (update_) {
     FENCELINE_RETURN_IF_ERROR(write_transaction());
-    if (is_disk_full_ || std::chrono::steady_clock::now() >= deadline) {
+    if (write_failure_ || std::chrono::steady_clock::now() >= deadline) {
       break;
     }
   }
@@ -250,17 +269,13 @@ Result<> IndexFile::write_transaction() {
     is_complete = write_chunks(is_divisible ? kTransactionBytes : SIZE_MAX);
   }
   database_.run_statement("COMMIT");
-  is_disk_full_ = database_.roll_back_if_disk_full();
-  if (is_disk_full_) {
+  write_failure_ = database_.roll_back_failed_write();
+  if (write_failure_) {
     progress_ = start_progress;
-    if (is_restarting) {
-      ::unlink(reserve_path_.c_str());
-      return {};
-    }
-    if (get_used_bytes() > max_bytes_) {
+    if (is_disk_full() && (is_restarting || get_used_bytes() > max_bytes_)) {
       ::unlink(reserve_path_.c_str());
     }
-    return load_verified_summary();
+    return is_restarting ? Result<>() : load_verified_summary();
   }
   may_have_stale_chunks_ = false;
   if (is_complete) {
@@ -315,11 +330,15 @@ Result<> IndexFile::truncate_history(uint64_t last_slot, uint64_t batch_count) {
                .delivered_batch_count = has_session_events_ ? batch_count : 0,
                .last_event_batch = std::min(state_.last_event_batch, batch_count)});
   database_.run_statement("COMMIT");
-  if (database_.roll_back_if_disk_full()) {
+  if (database_.get_status()) {
+    return {};
+  }
+  const Error error = database_.get_status().error();
+  if (database_.roll_back_failed_write() == Database::WriteFailure::kDiskFull) {
     ::unlink(reserve_path_.c_str());
     return make_error(ErrorCode::kSystem, "{}", kDiskFullMessage);
   }
-  return database_.get_status();
+  return tl::make_unexpected(error);
 }
 
 Result<> IndexFile::truncate_stream(StreamId id, const LogPosition& end) {
@@ -414,6 +433,15 @@ bool IndexFile::delete_obsolete_chunks() {
   return !first_numbers.empty();
 }
 
+Result<uint64_t> IndexFile::count_damaged_chunks() {
+  uint64_t damaged_count = 0;
+  database_.run_statement("SELECT * FROM chunks", {}, [&](const Row& row) {
+    damaged_count += read_chunk(row.get_integer(0), row) ? 0 : 1;
+    return true;
+  });
+  return database_.get_status().map([&] { return damaged_count; });
+}
+
 Result<> IndexFile::fill_reader(StreamReader& reader) {
   const StreamId id = reader.get_stream_id();
   const uint64_t first_number = reader.get_next_number();
@@ -424,8 +452,8 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
     // The file still holds the chunks that a restart replaces.
     if (!progress_.is_prepared &&
         (update_->is_restarted || (stream_update != nullptr && stream_update->restart_slot != 0))) {
-      if (is_disk_full_) {
-        reader.set_error({ErrorCode::kSystem, kDiskFullMessage});
+      if (write_failure_) {
+        reader.set_error({ErrorCode::kSystem, get_write_problem()});
       } else {
         reader.set_suspended();
       }
@@ -450,6 +478,9 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
         return has_capacity;
       });
   if (const std::optional<Error> error = database_.take_read_error()) {
+    if (error->code == ErrorCode::kCorrupt) {
+      return make_chunk_error(id);
+    }
     reader.set_error(*error);
     return {};
   }

@@ -21,15 +21,18 @@ namespace fenceline::gateway {
 
 inline constexpr int kIndexFormatVersion = 1;
 inline constexpr const char* kDiskFullMessage = "the gateway's index disk is full";
+inline constexpr const char* kWriteErrorMessage = "writes to the gateway's index disk fail";
 
 struct IndexState {
   // The index has seen the slots from `first_slot` to below `next_slot`.
   uint64_t first_slot = 1;
   uint64_t next_slot = 1;
   uint64_t generation = 0;
-  // Session events take no slot, so a drop copy also needs these two of SubscriberOptions.
+  // Session events take no slot, so a drop copy also needs these three of SubscriberOptions.
   uint64_t delivered_batch_count = 0;
   uint64_t last_event_batch = 0;
+  // 0 if it is unknown.
+  uint64_t session_digest = 0;
 
   [[nodiscard]] LogPosition get_end_position() const { return {next_slot - 1, last_event_batch}; }
 
@@ -65,12 +68,18 @@ class IndexFile {
   // Writes transactions of the incomplete update until `deadline`, but at least one.
   [[nodiscard]] Result<> continue_update(TimePoint deadline);
   [[nodiscard]] bool has_incomplete_update() const { return update_.has_value(); }
-  // The last transaction found no disk space. That is no error: the update stays incomplete and
-  // readable, and continue_update repeats the transaction.
-  [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
+  // Why the disk refused the last transaction, or null. That is no error: the update stays
+  // incomplete and readable, and continue_update repeats the transaction.
+  [[nodiscard]] const char* get_write_problem() const;
+  [[nodiscard]] bool is_disk_full() const {
+    return write_failure_ == Database::WriteFailure::kDiskFull;
+  }
   // Adds the messages of the file and of the incomplete update to `reader`, and leaves it suspended
-  // or failed. On an error, the caller must fail it.
+  // or failed. On an error, the caller must fail it. kCorrupt concerns only a chunk, and the file
+  // stays usable.
   [[nodiscard]] Result<> fill_reader(StreamReader& reader);
+  // The stored chunks with a wrong checksum. It reads the whole file.
+  [[nodiscard]] Result<uint64_t> count_damaged_chunks();
   // Atomically returns to the end of batch `batch_count`, whose last slot is `last_slot`, and drops
   // the incomplete update. The file must have passed that batch. Fails with kHistoryChanged if it
   // cannot count the messages up to there. Only the destructor may follow an error.
@@ -127,7 +136,7 @@ class IndexFile {
   // The incomplete update.
   std::optional<IndexUpdate> update_;
   UpdateProgress progress_;
-  bool is_disk_full_ = false;
+  std::optional<Database::WriteFailure> write_failure_;
 };
 
 }  // namespace fenceline::gateway

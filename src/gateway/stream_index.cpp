@@ -35,11 +35,12 @@ StreamIndex::StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_
                          Poller log_poller, Poller file_poller)
     : cluster_(std::move(cluster)),
       options_(std::move(options)),
+      paths_(options_.path),
       write_log_(std::move(write_log)),
       log_thread_(std::move(log_poller)),
       file_thread_(std::move(file_poller)),
       table_(options_.rule, {}) {
-  file_thread_.post_task([this] { open_file(); });
+  request_opening();
   file_thread_.start("index-file", [this] {
     continue_storing();
     last_file_round_time_ = Clock::now();
@@ -54,10 +55,7 @@ StreamIndex::~StreamIndex() {
     store_update();
   }
   file_thread_.stop();
-  if (const Result<> result = file_ ? (*file_)->continue_update(kNoDeadline) : Result<>();
-      !result) {
-    close_failed_file(result.error());
-  }
+  complete_update();
 }
 
 // ---- Following the log ----
@@ -66,10 +64,24 @@ void StreamIndex::finish_round() {
   const TimePoint now = Clock::now();
   if (now >= retry_time_) {
     retry_time_ = kNoDeadline;
-    file_thread_.post_task([this] { open_file(); });
+    request_opening();
   }
   if (!subscriber_) {
     return;
+  }
+  if (probe_ && probe_->poll_result(now)) {
+    return handle_probe_success();
+  }
+  // A rebuild that can number the messages may need the space of the file that it replaces.
+  if (!is_partial_ && table_.get_state().first_slot <= options_.rule.first_slot &&
+      (is_ready_ || (find_disk_problem() == kDiskFullMessage &&
+                     table_.get_state().next_slot > options_.rule.first_slot)) &&
+      !std::exchange(has_removed_replaced_files_, true)) {
+    file_thread_.post_task([this] {
+      if (file_) {
+        paths_.remove_replaced_files();
+      }
+    });
   }
   const uint64_t next_slot = table_.get_state().next_slot;
   if (last_slot_.exchange(next_slot - 1, std::memory_order_relaxed) != next_slot - 1) {
@@ -107,7 +119,8 @@ void StreamIndex::follow_log(const IndexUpdate& summary) {
     return follow_log({.state = {first_slot, first_slot}, .is_restarted = true});
   }
   table_ = StreamTable(options_.rule, summary);
-  stored_state_ = summary.state;
+  stored_state_ = start_state_ = summary.state;
+  has_removed_replaced_files_ = false;
   last_slot_ = stored_state_.next_slot - 1;
   Result<Subscriber> subscriber =
       Subscriber::connect(log_thread_.get_poller(), cluster_, make_subscriber_options(summary));
@@ -142,6 +155,9 @@ SubscriberOptions StreamIndex::make_subscriber_options(const IndexUpdate& summar
     // Up to a later first slot, no batch holds a message, so retention may remove them all.
     if (state.delivered_batch_count > 0 && !options.can_omit_leading_session_events) {
       options.delivered_batch_count = state.delivered_batch_count;
+      if (state.session_digest != 0) {
+        options.session_digest = state.session_digest;
+      }
     }
     options.last_event_batch = state.last_event_batch;
   }
@@ -168,11 +184,7 @@ void StreamIndex::handle_stream_error(const Error& error) {
   const IndexState state = table_.get_state();
   const uint64_t first_slot = subscriber_->get_first_retained_slot();
   if (error.code == ErrorCode::kOutOfRetention && first_slot > state.next_slot) {
-    write_log_(LogLevel::kWarning,
-               fmt::format("retention removed slots {} to {} before they were indexed",
-                           state.next_slot, first_slot - 1));
-    table_.fail_readers(error);
-    return follow_log({.state = {first_slot, first_slot, state.generation}, .is_restarted = true});
+    return handle_gap(first_slot, error);
   }
   // A running Subscriber is ahead of the file, whose position the restart tests by itself.
   const std::optional<StreamPosition> shared_position =
@@ -183,10 +195,83 @@ void StreamIndex::handle_stream_error(const Error& error) {
   }
 }
 
+void StreamIndex::handle_gap(uint64_t first_slot, const Error& error) {
+  // A new Subscriber may pass the gap, if it holds no slot and no session event.
+  if (subscriber_->get_applied_batch_count() > 0) {
+    if (update_position()) {
+      store_update();
+    }
+    if (table_.get_state() != start_state_) {
+      return enter_failed_state(error);
+    }
+  }
+  const IndexState state = table_.get_state();
+  const MessageRule& rule = options_.rule;
+  write_log_(LogLevel::kWarning,
+             fmt::format("retention removed slots or session events between slots {} and {} before "
+                         "they were indexed",
+                         state.next_slot - 1, first_slot));
+  const bool has_messages = rule.is_drop_copy() || !rule.engine_ids.empty();
+  if (is_partial_ || first_slot <= rule.first_slot ||
+      (!has_messages && state.next_slot == state.first_slot)) {
+    table_.fail_readers(error);
+    return follow_log({.state = {first_slot, first_slot, state.generation}, .is_restarted = true});
+  }
+  // Where this source starts says nothing of a mirror that is down, or of an archive.
+  write_log_(LogLevel::kWarning,
+             fmt::format("keeping {} until the log can continue it", paths_.primary.string()));
+  switch_file(/*is_partial=*/true, error);
+  start_probe(state);
+}
+
+void StreamIndex::start_probe(const IndexState& state) {
+  // An index without a slot has no generation yet.
+  probe_.emplace(log_thread_.get_poller(), cluster_,
+                 make_subscriber_options({.state = state,
+                                          .is_restarted = state.next_slot == state.first_slot &&
+                                                          state.delivered_batch_count == 0}));
+}
+
+void StreamIndex::handle_probe_success() {
+  probe_.reset();
+  if (is_partial_) {
+    write_log_(LogLevel::kInfo, fmt::format("returning to {}", paths_.primary.string()));
+    return switch_file(/*is_partial=*/false,
+                       {ErrorCode::kSystem, "the index has restarted from an earlier slot"});
+  }
+  const Error error{ErrorCode::kCorrupt, "a chunk is damaged, and the log can rebuild the index"};
+  enter_failed_state(error);
+  file_thread_.post_task([this, error] { close_failed_file(error); });
+}
+
+void StreamIndex::switch_file(bool is_partial, const Error& reader_error) {
+  is_partial_ = is_partial;
+  stop_following(reader_error);
+  request_opening();
+}
+
+void StreamIndex::request_opening() {
+  file_thread_.post_task([this, is_partial = is_partial_] {
+    open_file(is_partial ? paths_.partial : paths_.primary);
+  });
+}
+
+void StreamIndex::stop_following(const Error& reader_error) {
+  is_ready_ = false;
+  table_.fail_readers(reader_error);
+  subscriber_.reset();
+  if (!is_partial_) {
+    probe_.reset();
+  }
+}
+
 bool StreamIndex::update_position() {
   if (options_.rule.is_drop_copy()) {
     follow_generation();
     table_.update_batch_count(subscriber_->get_delivered_batch_count().value_or(0));
+    // An earlier digest stays valid, and proves less.
+    table_.set_session_digest(
+        subscriber_->get_session_digest().value_or(table_.get_state().session_digest));
   }
   return table_.get_state() != stored_state_;
 }
@@ -210,15 +295,13 @@ void StreamIndex::enter_failed_state(const Error& error) {
   }
   write_log_(LogLevel::kError, "the index has failed and will restart: " + error.message);
   error_ = error;
-  is_ready_ = false;
   retry_time_ = Clock::now() + kRetryInterval;
-  table_.fail_readers(error);
+  stop_following(error);
   for (std::vector<Opening>* openings : {&current_openings_, &queued_openings_}) {
     for (const Opening& opening : std::exchange(*openings, {})) {
       start_reader(opening);
     }
   }
-  subscriber_.reset();
 }
 
 // ---- Readers ----
@@ -303,18 +386,12 @@ void StreamIndex::serve_reader(const std::shared_ptr<StreamReader>& reader) {
   } else if (reader->get_kind() != StreamKind::kAnswers &&
              state.first_slot > options_.rule.first_slot) {
     reader->set_error(make_missing_message_error(reader->get_next_number()));
-  } else if (reader->get_next_number() > table_.get_end_number(reader->get_stream_id())) {
+  } else if (!subscriber_ ||
+             reader->get_next_number() > table_.get_end_number(reader->get_stream_id())) {
     reader->set_error({ErrorCode::kSystem, "the index has restarted from an earlier slot"});
   } else if (!table_.attach_reader(reader)) {
     reader->set_file_deadline(Clock::now() + kFileReadTimeout);
-    file_thread_.post_task([this, reader] {
-      if (const Result<> result = file_ ? (*file_)->fill_reader(*reader) : Result<>(); !result) {
-        close_failed_file(result.error());
-      }
-      if (!file_) {
-        reader->set_error(file_.error());
-      }
-    });
+    file_thread_.post_task([this, reader] { read_file(*reader); });
   }
 }
 
@@ -324,13 +401,43 @@ std::string_view StreamIndex::find_disk_problem() const {
   if (Clock::now() > last_file_round_time_.load() + kFileReadTimeout) {
     return "the disk of the index does not respond";
   }
-  return is_disk_full_ ? kDiskFullMessage : "";
+  const char* problem = write_problem_;
+  return problem != nullptr ? problem : "";
 }
 
-void StreamIndex::open_file() {
+void StreamIndex::complete_update() {
+  if (const Result<> result = file_ && *file_ ? (*file_)->continue_update(kNoDeadline) : Result<>();
+      !result) {
+    close_failed_file(result.error());
+  }
+}
+
+void StreamIndex::read_file(StreamReader& reader) {
+  const Result<> result = file_ ? (*file_)->fill_reader(reader) : Result<>();
+  if (!result && result.error().code == ErrorCode::kCorrupt) {
+    write_log_(LogLevel::kError,
+               fmt::format("{}: {}; the index is rebuilt only if the log has all its slots",
+                           file_path_.string(), result.error().message));
+    reader.set_error(make_missing_message_error(reader.get_next_number()));
+    log_thread_.post_task([this] {
+      if (const uint64_t first_slot = table_.get_state().first_slot; subscriber_ && !probe_) {
+        start_probe({first_slot, first_slot});
+      }
+    });
+  } else if (!result) {
+    close_failed_file(result.error());
+  }
+  if (!file_) {
+    reader.set_error(file_.error());
+  }
+}
+
+void StreamIndex::open_file(const std::filesystem::path& path) {
+  complete_update();
   file_ = nullptr;
-  file_ =
-      std::make_unique<IndexFile>(options_.path, options_.max_bytes, options_.rule.is_drop_copy());
+  file_path_ = path;
+  Database::remove_foreign_journal(path);
+  file_ = std::make_unique<IndexFile>(path, options_.max_bytes, options_.rule.is_drop_copy());
   if (Result<IndexUpdate> summary = (*file_)->read_summary()) {
     log_thread_.post_task([this, summary = std::move(*summary)] { follow_log(summary); });
   } else {
@@ -340,7 +447,7 @@ void StreamIndex::open_file() {
 
 void StreamIndex::continue_storing() {
   if (!last_write_time_ ||
-      (file_ && is_disk_full_ && Clock::now() < *last_write_time_ + kRetryInterval)) {
+      (file_ && write_problem_ != nullptr && Clock::now() < *last_write_time_ + kRetryInterval)) {
     return;
   }
   // The update gets as much time as the replays have just taken, so they cannot make the index lag.
@@ -349,9 +456,9 @@ void StreamIndex::continue_storing() {
   if (const Result<> result = file_ ? (*file_)->continue_update(deadline) : Result<>(); !result) {
     close_failed_file(result.error());
   }
-  const bool is_disk_full = file_ && (*file_)->is_disk_full();
-  if (!is_disk_full_.exchange(is_disk_full) && is_disk_full) {
-    write_log_(LogLevel::kError, fmt::format("{}: {}", options_.path.string(), kDiskFullMessage));
+  const char* problem = file_ ? (*file_)->get_write_problem() : nullptr;
+  if (write_problem_.exchange(problem) != problem && problem != nullptr) {
+    write_log_(LogLevel::kError, fmt::format("{}: {}", file_path_.string(), problem));
   }
   if (file_ && (*file_)->has_incomplete_update()) {
     last_write_time_ = Clock::now();
@@ -381,7 +488,7 @@ void StreamIndex::truncate_file(const StreamPosition& shared_position) {
 void StreamIndex::close_failed_file(const Error& error) {
   file_ = tl::make_unexpected(error);
   if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kHistoryChanged) {
-    Database::remove_files(options_.path);
+    IndexPaths::set_aside(file_path_);
   }
   log_thread_.post_task([this, error] { enter_failed_state(error); });
 }

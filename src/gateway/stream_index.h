@@ -3,6 +3,7 @@
 //
 // Invariant: a reader starts only after the index has passed every order that was acknowledged
 // before open_reader, so it never gets a stale end or an abandoned history.
+// Invariant: a file with message counts is deleted only once another file holds them.
 // Limit: two updates of kMaxUnstoredBytes; a slower or full disk pauses the Subscriber.
 // Thread: the public methods are thread-safe. One own thread follows the log and another uses the
 // file, so no disk access delays a live message.
@@ -12,7 +13,9 @@
 
 #include "base/time.h"
 #include "fenceline/subscriber.h"
+#include "gateway/index_directory.h"
 #include "gateway/log.h"
+#include "gateway/log_probe.h"
 #include "gateway/poller_thread.h"
 #include "gateway/stream_source.h"
 #include "gateway/stream_table.h"
@@ -46,7 +49,7 @@ class StreamIndex {
   // The index is overdue until it has reached `slot`; see ClusterProbe::get_overdue_slot.
   void set_overdue_slot(uint64_t slot) { overdue_slot_ = slot; }
   [[nodiscard]] bool is_overdue() const { return !is_ready_ && last_slot_ < overdue_slot_; }
-  // Empty unless the disk is full, or has blocked the file thread for as long as a replay waits.
+  // Empty unless the disk refuses writes, or has blocked the file thread as long as a replay waits.
   [[nodiscard]] std::string_view find_disk_problem() const;
   // False if retention removed MessageRule::first_slot before the index read it.
   [[nodiscard]] bool can_number_messages() const { return can_number_messages_; }
@@ -74,6 +77,14 @@ class StreamIndex {
   void add_slot(const DeliveredOrder& order);
   void follow_generation();
   void handle_stream_error(const Error& error);
+  // Retention has removed the slots or session events between the table and `first_slot`.
+  void handle_gap(uint64_t first_slot, const Error& error);
+  void start_probe(const IndexState& state);
+  void handle_probe_success();
+  // Continues from IndexPaths::partial or IndexPaths::primary.
+  void switch_file(bool is_partial, const Error& reader_error);
+  void request_opening();
+  void stop_following(const Error& reader_error);
   void start_catch_up();
   void start_reader(const Opening& opening);
   void serve_reader(const std::shared_ptr<StreamReader>& reader);
@@ -84,18 +95,22 @@ class StreamIndex {
   void enter_failed_state(const Error& error);
 
   // On the file thread.
-  void open_file();
+  void open_file(const std::filesystem::path& path);
+  void read_file(StreamReader& reader);
   void continue_storing();
   void truncate_file(const StreamPosition& shared_position);
   void close_failed_file(const Error& error);
+  void complete_update();
 
   Cluster cluster_;
   IndexOptions options_;
+  IndexPaths paths_;
   LogWriter write_log_;
   PollerThread log_thread_;
   PollerThread file_thread_;
   std::atomic<bool> is_ready_ = false;
-  std::atomic<bool> is_disk_full_ = false;
+  // See IndexFile::get_write_problem.
+  std::atomic<const char*> write_problem_ = nullptr;
   std::atomic<bool> can_number_messages_ = true;
   std::atomic<uint64_t> last_slot_ = 0;
   std::atomic<uint64_t> overdue_slot_ = 0;
@@ -106,6 +121,13 @@ class StreamIndex {
   // Of the log thread.
   StreamTable table_;
   std::unique_ptr<Subscriber> subscriber_;
+  // The state at which `subscriber_` started.
+  IndexState start_state_;
+  bool is_partial_ = false;
+  // Tests the position of the primary file while `is_partial_`, and otherwise the first slot of a
+  // file with a damaged chunk.
+  std::optional<LogProbe> probe_;
+  bool has_removed_replaced_files_ = false;
   // They wait for the next catch-up, and for the current one.
   std::vector<Opening> queued_openings_;
   std::vector<Opening> current_openings_;
@@ -121,6 +143,7 @@ class StreamIndex {
   TimePoint retry_time_ = kNoDeadline;
 
   // Of the file thread.
+  std::filesystem::path file_path_;
   Result<std::unique_ptr<IndexFile>> file_;
   // When the last transaction of the current update ended. Empty between updates.
   std::optional<TimePoint> last_write_time_;

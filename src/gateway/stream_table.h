@@ -22,6 +22,7 @@ class StreamTable {
   void add_session_event(const SessionEvent& event, uint64_t batch_number);
   // Requires that the Subscriber is between two batches, or has paused after a slot.
   void update_batch_count(uint64_t delivered_batch_count);
+  void set_session_digest(uint64_t digest) { state_.session_digest = digest; }
   void set_generation(uint64_t generation) { state_.generation = generation; }
   // The changes since the last call. The file must have them before it serves a later read.
   [[nodiscard]] IndexUpdate take_update();

@@ -73,6 +73,7 @@ class StateMachine {
   [[nodiscard]] WallTime get_timestamp() const { return state_.clock.time; }
   [[nodiscard]] Duration get_lease_time() const { return state_.clock.lease_time; }
   [[nodiscard]] const LeaseTable& get_leases() const { return state_.leases; }
+  [[nodiscard]] const HandoverTable& get_handovers() const { return state_.handovers; }
   // Whether `renewal`, if it is authentic, extends its lease or closes a session.
   [[nodiscard]] bool has_effect(const TimedRenewal& renewal) const;
   // A format from 2 to the base format starts with a batch that holds the clocks of a witness

@@ -111,6 +111,10 @@ std::optional<uint64_t> Subscriber::get_delivered_batch_count() const {
   return impl_->get_core().get_delivered_batch_count();
 }
 
+std::optional<uint64_t> Subscriber::get_session_digest() const {
+  return impl_->get_core().get_session_digest();
+}
+
 std::optional<uint64_t> Subscriber::get_generation() const {
   return impl_->get_core().get_generation();
 }

@@ -45,6 +45,29 @@ Result<> StreamDecoder::restore_checkpoint(ByteView checkpoint) {
   return {};
 }
 
+// Each opening raises a client's session number, and each reported close ends that session.
+uint64_t StreamDecoder::compute_session_digest() const {
+  std::vector<uint64_t> event_counts;
+  for (const session::ClientState& client : state_.get_clients()) {
+    event_counts.push_back(2 * client.last_entry.session - (client.is_session_open ? 1 : 0));
+  }
+  for (const session::HandoverTable::Handover& handover : state_.get_handovers().handovers) {
+    if (handover.deferred_cause && handover.client.value < event_counts.size()) {
+      --event_counts[handover.client.value];
+    }
+  }
+  // The registration of a client is no event.
+  while (!event_counts.empty() && event_counts.back() == 0) {
+    event_counts.pop_back();
+  }
+  const crypto::Digest digest = crypto::compute_digest(wire::encode(event_counts));
+  uint64_t prefix = 0;
+  for (const uint8_t byte : std::span(digest).first<sizeof(prefix)>()) {
+    prefix = prefix << 8 | byte;
+  }
+  return prefix;
+}
+
 void StreamDecoder::continue_after(uint64_t last_event_batch, uint64_t batch_event_count) {
   last_event_batch_ = last_event_batch;
   batch_event_count_ = batch_event_count;

@@ -50,6 +50,8 @@ class StreamDecoder final : private session::StateObserver {
   [[nodiscard]] bool may_have_skipped_event() const {
     return state_.get_last_slot() + 1 == next_slot_ && state_.may_have_trailing_event();
   }
+  // Equal for two states of one history only if no session event lies between them.
+  [[nodiscard]] uint64_t compute_session_digest() const;
   [[nodiscard]] uint64_t get_last_applied_slot() const { return state_.get_last_slot(); }
   // The number of the batch of the last delivered session event, or 0.
   [[nodiscard]] uint64_t get_last_event_batch() const { return last_event_batch_; }

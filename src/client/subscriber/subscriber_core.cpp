@@ -121,6 +121,13 @@ StreamPosition SubscriberCore::get_position() const {
           .batch_event_count = is_pinned ? 0 : decoder.get_batch_event_count()};
 }
 
+std::optional<uint64_t> SubscriberCore::get_session_digest() const {
+  const bool is_at_position =
+      applied_batch_count_ > 0 && !stream_->decoder.is_blocked() &&
+      stream_->source->get_delivered_count() == options_.delivered_batch_count;
+  return is_at_position ? std::optional(stream_->decoder.compute_session_digest()) : std::nullopt;
+}
+
 void SubscriberCore::pin_log_time() {
   last_event_batch_ = std::max(last_event_batch_, options_.delivered_batch_count.value_or(0));
 }
@@ -352,7 +359,8 @@ void SubscriberCore::on_restore(uint64_t batch_count, ByteView state) {
   validate_position(batch_count);
   if (!result) {
     on_learner_error(result.error());
-  } else if (start_search_ && batch_count > 0 && stream_->decoder.may_have_skipped_event()) {
+  } else if (start_search_ && batch_count > 0 && stream_->decoder.may_have_skipped_event() &&
+             stream_->decoder.compute_session_digest() != options_.session_digest) {
     start_search_->max_batch_count = batch_count - 1;
     request_restart();
   } else {
@@ -380,7 +388,7 @@ void SubscriberCore::on_learner_error(const Error& error) {
     restart_batch_count_ = stream_->source->get_delivered_count();
     request_restart();
   } else if (error.code == ErrorCode::kOutOfRetention && get_checkpoint_distance(options_) > 1 &&
-             !options_.delivered_batch_count && !start_search_ &&
+             (!options_.delivered_batch_count || options_.session_digest) && !start_search_ &&
              stream_->source->get_delivered_count() == 0) {
     start_search_ = {error};
     request_restart();

@@ -40,6 +40,7 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   [[nodiscard]] std::optional<uint64_t> get_delivered_batch_count() const {
     return options_.delivered_batch_count;
   }
+  [[nodiscard]] std::optional<uint64_t> get_session_digest() const;
   // During on_session_event: the number of the batch that holds the event.
   [[nodiscard]] uint64_t get_event_batch() const { return stream_->decoder.get_last_event_batch(); }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return lineage_; }

@@ -8,11 +8,9 @@ import time
 from cluster_harness import SMALL, Cluster, wait_until
 from fenceline import Client
 from gateway_support import Gateway, Member, fill_log, run_admin, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ENGINE_ID = 9
-
-expect_failure()
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

@@ -8,9 +8,7 @@ import time
 from cluster_harness import SMALL, Cluster
 from fenceline import Client
 from gateway_support import Gateway, fill_log, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

@@ -6,9 +6,7 @@ batches that hold nothing. With --control retention removes nothing.
 from cluster_harness import LIGHT, Cluster, run_checked, wait_until
 from gateway_support import Gateway, Member, add_drop_copy, decode_drop_copy, write_logins
 from idle_retention import wait_for_checkpoint, wait_for_removal
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster:
     cluster.start_all()

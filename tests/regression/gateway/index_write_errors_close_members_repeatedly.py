@@ -7,11 +7,9 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, read_close_causes, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 SAMPLE_COUNT = 100
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -9,11 +9,9 @@ from pathlib import Path
 
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 LOGIN_TIMEOUT_SECONDS = 15
-
-expect_failure()
 
 
 def fill_disk(directory: Path) -> None:

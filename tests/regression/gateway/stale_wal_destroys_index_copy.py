@@ -13,12 +13,10 @@ from pathlib import Path
 from cluster_harness import BIN, NULL, SMALL, Cluster, wait_until
 from fenceline import Client
 from gateway_support import Gateway, Member, fill_log, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ENGINE_ID = 9
 STORE_SECONDS = 6
-
-expect_failure()
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
