@@ -1,14 +1,11 @@
 """The thread that sends a blocking client's accepted orders between the application's calls."""
 
-import math
-import select
 import threading
 import time
-from contextlib import suppress
 
 from fenceline import _native
+from fenceline._drivers import wait_for_poller
 from fenceline._refusal_reporter import RefusalReporter
-from fenceline.errors import FencelineError
 
 # The pause between two polls, which leaves the lock and the GIL to a busy application.
 MIN_SLEEP_SECONDS = 0.001
@@ -20,12 +17,30 @@ IDLE_TIMEOUT_SECONDS = 0.1
 MAX_EXIT_TIMEOUT_SECONDS = 10.0
 
 
+class _PollerThread(threading.Thread):
+    """Its type tells it from the application's threads."""
+
+
+def _is_program_ending() -> bool:
+    """Whether the interpreter waits for no thread of the application any more."""
+    main_thread = threading.main_thread()
+    if main_thread.is_alive():
+        return False
+    # After its script, the main thread runs only handlers.
+    return threading.current_thread() is main_thread or all(
+        thread.daemon or thread is main_thread or isinstance(thread, _PollerThread)
+        for thread in threading.enumerate()
+    )
+
+
 class BackgroundPoller:
     """Polls while `client` has pending orders, and runs no callback of the application.
 
-    An idle client is not polled, so the lease of an application that hangs still expires. The
-    thread is no daemon: after the main thread has ended, the interpreter waits for the first
-    outcome of each order, for at most `exit_timeout` or MAX_EXIT_TIMEOUT_SECONDS.
+    An idle client is not polled, so the lease of an application that hangs still expires.
+
+    The end of the program waits for the first outcome of each order, for at most `exit_timeout` or
+    MAX_EXIT_TIMEOUT_SECONDS, and logs what remains. The thread does that, and is no daemon. The
+    interpreter may not join a thread that starts later, so from then on start_polling waits itself.
     """
 
     def __init__(
@@ -34,7 +49,7 @@ class BackgroundPoller:
         client: _native.Client,
         lock: threading.RLock,
         exit_timeout: float,
-        refusal_reporter: RefusalReporter | None,
+        refusal_reporter: RefusalReporter,
     ) -> None:
         """The application's thread holds `lock` while it polls or waits for a poll's effect."""
         self._poller = poller
@@ -43,49 +58,58 @@ class BackgroundPoller:
         self._exit_timeout = min(exit_timeout, MAX_EXIT_TIMEOUT_SECONDS)
         # It must outlive the polls, even if the application has dropped its client.
         self._refusal_reporter = refusal_reporter
-        self._thread: threading.Thread | None = None
-        self._is_stopped = False
+        self._is_thread_polling = False
+        # The thread sets it without the lock.
+        self._is_exiting = False
 
     def start_polling(self) -> None:
         """Must follow each accepted order for whose outcome the caller does not wait."""
         with self._lock:
-            if self._thread is None:
-                thread = threading.Thread(target=self._run, name="fenceline-client", daemon=False)
-                thread.start()
-                self._thread = thread
-
-    def stop_polling(self) -> None:
-        """After the return, the thread no longer uses the client."""
-        self._is_stopped = True
-        # A forked child has no such thread, and can have inherited the lock in the acquired state.
-        with suppress(FencelineError):
-            self._poller.validate_process()
-            with self._lock:
-                self._thread = None
+            if self._is_thread_polling and not self._is_exiting:
+                return
+            if self._is_exiting or _is_program_ending():
+                self._finish_orders()
+            else:
+                _PollerThread(target=self._run, name="fenceline-client", daemon=False).start()
+                self._is_thread_polling = True
 
     def _run(self) -> None:
-        selector = select.poll()
-        selector.register(self._poller.get_descriptor(), select.POLLIN)
-        idle_deadline, exit_deadline = 0.0, math.inf
+        idle_deadline = 0.0
         while True:
             time.sleep(MIN_SLEEP_SECONDS)
-            with self._lock:
-                now = time.monotonic()
-                pending_count = 0 if self._is_stopped else self._client.get_pending_count()
-                if not threading.main_thread().is_alive():
-                    exit_deadline = min(exit_deadline, now + self._exit_timeout)
-                    if now >= exit_deadline or pending_count <= self._client.unknown_order_count:
-                        pending_count, idle_deadline = 0, now
-                if pending_count > 0:
-                    idle_deadline = now + IDLE_TIMEOUT_SECONDS
-                    self._poller.poll()
-                    timeout = min(self._poller.get_timeout(), MAX_SLEEP_SECONDS)
-                elif self._is_stopped or now >= idle_deadline:
-                    self._thread = None
-                    # A child of `multiprocessing` runs no exit handlers.
-                    if self._refusal_reporter is not None and exit_deadline < math.inf:
-                        self._refusal_reporter.log_refusal()
-                    return
-                else:
-                    continue
-            selector.poll(1000 * timeout)
+            if _is_program_ending():
+                break
+            if self._client.get_pending_count() > 0:
+                idle_deadline = time.monotonic() + IDLE_TIMEOUT_SECONDS
+                self._poll_once()
+            elif time.monotonic() >= idle_deadline and self._lock.acquire(blocking=False):
+                try:
+                    if self._client.get_pending_count() == 0:
+                        self._is_thread_polling = False
+                        return
+                finally:
+                    self._lock.release()
+        self._is_exiting = True
+        self._finish_orders()
+
+    def _finish_orders(self) -> None:
+        deadline = time.monotonic() + self._exit_timeout
+        while self._client.get_pending_count() > self._client.unknown_order_count:
+            if time.monotonic() >= deadline:
+                self._exit_timeout = 0.0
+                break
+            self._poll_once()
+        # A child of `multiprocessing` runs no exit handlers.
+        self._refusal_reporter.log_failures()
+
+    def _poll_once(self) -> None:
+        # A daemon thread can hold the lock beyond the end of the program. It then polls itself.
+        if not self._lock.acquire(timeout=MAX_SLEEP_SECONDS):
+            return
+        try:
+            self._poller.poll()
+            timeout = min(self._poller.get_timeout(), MAX_SLEEP_SECONDS)
+        finally:
+            self._lock.release()
+        if self._client.get_pending_count() > 0:
+            wait_for_poller(self._poller, timeout)

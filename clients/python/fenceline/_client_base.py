@@ -1,6 +1,9 @@
 """The part of Client and AsyncClient that does not wait."""
 
 import itertools
+import logging
+import math
+import os
 import time
 import weakref
 from abc import ABC, abstractmethod
@@ -13,7 +16,7 @@ from fenceline._cluster_cache import load_cluster
 from fenceline._refusal_reporter import RefusalReporter
 from fenceline._submission import Submission
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
-from fenceline.records import OrderOutcome
+from fenceline.records import OrderOutcome, OrderStatus
 
 OutcomeHandler = Callable[[OrderOutcome], None]
 
@@ -89,7 +92,11 @@ class ClientBase(ABC):
         self._is_dispatching = False
         self._finished_order_numbers = native.finished_order_numbers
         self._unrouted_replies = native.replies
-        self._refusal_reporter = None if first_order_number is None else RefusalReporter(native)
+        self._refusal_reporter = RefusalReporter(native)
+        self._process_id = os.getpid()
+        self._is_numbered = first_order_number is not None
+        # Of the first call that gave up a numbered payload. A later one would take its number.
+        self._abandoned_call_index = math.inf
         self._request_ids = itertools.count()
         # The reads that a caller waits for. The value is None until the reply arrives.
         self._replies: dict[int, tuple[Any, tuple[int, str] | None] | None] = {}
@@ -97,8 +104,13 @@ class ClientBase(ABC):
 
     @property
     def pending_count(self) -> int:
-        """The number of orders without a final outcome."""
-        return self._get_native().get_pending_count()
+        """The number of orders without a final outcome, or whose `on_outcome` call is due."""
+        # A poll in between moves an order to the deque, so this sequence misses none.
+        count = self._get_native().get_pending_count()
+        if self._has_due_outcomes():
+            outcomes = tuple(self._undispatched_outcomes)
+            count += sum(outcome.status is not OrderStatus.UNKNOWN for outcome in outcomes)
+        return count
 
     @property
     def last_order_number(self) -> int:
@@ -135,8 +147,33 @@ class ClientBase(ABC):
         native, self._native_client = self._native_client, None
         if native is not None:
             native.close()
-        if self._refusal_reporter is not None:
-            self._refusal_reporter.log_refusal()
+            self._dispatch_remaining_outcomes()
+            self._refusal_reporter.close()
+
+    def _dispatch_remaining_outcomes(self) -> None:
+        """Runs after the close, so no callback adds an order, and none makes close raise."""
+        if self._on_outcome is None or self._is_dispatching or os.getpid() != self._process_id:
+            return
+        while self._undispatched_outcomes:
+            outcome = self._undispatched_outcomes.popleft()
+            try:
+                self._on_outcome(outcome)
+            except Exception:
+                logging.getLogger("fenceline").exception("on_outcome failed for %s", outcome)
+
+    def _has_due_outcomes(self) -> bool:
+        """Whether outcomes wait for `on_outcome`, and no call on the stack holds them back."""
+        return bool(self._undispatched_outcomes) and not self._is_dispatching
+
+    def _has_outcomes_before_close(self) -> bool:
+        """Whether the session has ended, and outcomes must precede the error that says so."""
+        native = self._native_client
+        return (
+            native is not None
+            and native.close_error is not None
+            and self._has_due_outcomes()
+            and os.getpid() == self._process_id
+        )
 
     def _has_session_ended(self) -> bool:
         return self._get_native().close_error is not None and not self._has_undispatched_events()
@@ -174,16 +211,18 @@ class ClientBase(ABC):
         native = self._native_client
         return native is None or (
             native.get_pending_count() <= native.unknown_order_count
-            and (self._is_dispatching or not self._undispatched_outcomes)
+            and not self._has_due_outcomes()
         )
 
     def _check_numbered_orders(self) -> None:
         """Raises the conflict with delivered orders that refused orders, if no call reported it."""
-        if self._refusal_reporter is not None:
+        if self._is_numbered:
             self._refusal_reporter.raise_conflict()
 
     def _take_outcomes(self, submission: Submission) -> list[OrderOutcome]:
         """Returns the outcomes of `submission`, which the caller passes to the application."""
+        if self._is_numbered:
+            submission.raise_if_rejected()
         outcomes = submission.get_outcomes()
         if submission.group.has_refusal and self._native_client is not None:
             self._native_client.unreported_refusal = None
@@ -195,12 +234,13 @@ class ClientBase(ABC):
 
     def _has_undispatched_events(self) -> bool:
         """Whether _dispatch_events has work even without a poll."""
-        can_call_back = self._undispatched_outcomes and not self._is_dispatching
         self._get_native()  # Raises once the client is closed.
-        return bool(self._unrouted_replies or can_call_back)
+        return bool(self._unrouted_replies) or self._has_due_outcomes()
 
     def _try_submit(self, group: _native.OrderGroup, timeout: float | None) -> bool:
-        """Submits the one payload of `group`. Returns False under back-pressure."""
+        """Submits the one payload of `group`. Returns False if that needs _submit_payloads."""
+        if self._abandoned_call_index < math.inf or self._has_outcomes_before_close():
+            return False
         seconds = self._timeout if timeout is None else timeout
         return (self._native_client or self._get_native()).submit_payloads(group, seconds, seconds)
 
@@ -211,6 +251,12 @@ class ClientBase(ABC):
         try:
             if submission.has_waited and self._expire_if_due(submission):
                 return True
+            if submission.call_index > self._abandoned_call_index:
+                raise FencelineError(
+                    ErrorCode.UNAVAILABLE,
+                    "an earlier order timed out before it was accepted, and this one would take "
+                    "its number; flush, connect again, and repeat the work from that order",
+                )
             self._get_native().submit_payloads(
                 group, submission.get_next_timeout(), submission.timeout
             )
@@ -228,13 +274,20 @@ class ClientBase(ABC):
         """Gives up the waiting payloads of `submission` if the next one's timeout has passed."""
         is_waiting = submission.has_waited and not submission.is_submitted()
         if is_waiting and submission.get_remaining_seconds() == 0:
-            submission.error = create_timeout_error(
+            error = create_timeout_error(
                 f"capacity beside {self.pending_count} pending orders",
                 submission.timeout,
                 self._get_native().describe_connection_error(),
             )
+            self._abandon_payloads(submission, error)
             submission.is_expired = True
         return submission.is_expired
+
+    def _abandon_payloads(self, submission: Submission, error: FencelineError) -> None:
+        """The payloads of `submission` that wait under back-pressure are never sent."""
+        if self._is_numbered:
+            self._abandoned_call_index = min(self._abandoned_call_index, submission.call_index)
+        submission.error = error
 
     def _create_outcome_timeout_error(self) -> FencelineError:
         return create_timeout_error(
@@ -285,18 +338,21 @@ class ClientBase(ABC):
 
     def _route_events(self) -> None:
         # A signal handler can raise in any call. Each event therefore stays in its deque until the
-        # last call, and the steps before that can be repeated.
+        # last call, and the steps before that can be repeated. A handler can also route it itself.
         if self._native_client is None:
             self._get_native()  # Raises the error for a closed client.
         replies, order_numbers = self._unrouted_replies, self._finished_order_numbers
         while replies:
-            request_id, value, error = replies[0]
+            request_id, value, error = reply = replies[0]
             if request_id in self._replies:
                 self._store_reply(request_id, (value, error))
-            del replies[0]
+            if replies and replies[0] is reply:
+                del replies[0]
         while order_numbers:
-            self._handle_finished_submission(order_numbers[0])
-            del order_numbers[0]
+            order_number = order_numbers[0]
+            self._handle_finished_submission(order_number)
+            if order_numbers and order_numbers[0] == order_number:
+                del order_numbers[0]
 
     def _handle_finished_submission(self, first_order_number: int) -> None:
         """All accepted orders of the submission with `first_order_number` have an outcome."""

@@ -14,6 +14,17 @@ from fenceline.errors import FencelineError
 
 # Keeps an infinite timeout within the range of the system's wait calls.
 MAX_SLEEP_SECONDS = 60.0
+# A signal handler that calls the client can consume the event for which the interrupted call waits,
+# or start a timer. The interpreter then resumes that wait, which this limits.
+MAX_BLOCKING_SLEEP_SECONDS = 0.1
+
+
+def wait_for_poller(poller: _native.Poller, timeout: float) -> None:
+    """Waits at most `timeout` until `poller` has events."""
+    # A signal handler runs inside `selector.poll`, which refuses a nested call on the same object.
+    selector = select.poll()
+    selector.register(poller.get_descriptor(), select.POLLIN)
+    selector.poll(1000 * timeout)
 
 
 class BlockingDriver:
@@ -33,16 +44,14 @@ class BlockingDriver:
         self._poller = poller
         self._dispatch_events = dispatch_events
         self._has_undispatched_events = has_undispatched_events
-        self._selector = select.poll()
-        self._selector.register(poller.get_descriptor(), select.POLLIN)
 
     def poll(self, timeout: float = 0.0) -> None:
         """Waits at most `timeout` for events and handles one round of them."""
         self._poller.validate_process()  # A forked child can inherit an acquired lock.
         with self.lock:
             if timeout > 0 and not self._has_undispatched_events():
-                timeout = min(timeout, self._poller.get_timeout(), MAX_SLEEP_SECONDS)
-                self._selector.poll(1000 * timeout)
+                timeout = min(timeout, self._poller.get_timeout(), MAX_BLOCKING_SLEEP_SECONDS)
+                wait_for_poller(self._poller, timeout)
             self._poller.poll()
             self._dispatch_events()
 

@@ -1,5 +1,6 @@
 """The orders of one call of submit, submit_message, commit or commit_all."""
 
+import itertools
 import math
 import time
 from collections.abc import Callable
@@ -15,6 +16,8 @@ if TYPE_CHECKING:
 else:
     # Python 3.11 has no class for the buffer protocol.
     Payload = Any
+
+_call_indices = itertools.count()
 
 
 def _ignore_change() -> None:
@@ -37,6 +40,8 @@ class Submission:
         self, group: _native.OrderGroup, timeout: float | None, default_timeout: float
     ) -> None:
         self.group = group
+        # Ascends in the order of the calls.
+        self.call_index = next(_call_indices)
         self.has_own_timeout = timeout is not None
         self.timeout = default_timeout if timeout is None else timeout
         # Why the native client never accepts the remaining payloads.

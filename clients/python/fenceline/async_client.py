@@ -119,7 +119,10 @@ class AsyncClient(ClientBase):
         return await self.close_session()
 
     def close(self) -> None:
-        """Drops the connections. Waiting calls raise, and pending orders may still commit."""
+        """Drops the connections, and passes the outcomes that have arrived to `on_outcome`.
+
+        Waiting calls raise, and pending orders may still commit.
+        """
         self._driver.remove_dispatcher(self._dispatcher_key)
         self._close_native()
         self._process_backlog()
@@ -212,6 +215,8 @@ class AsyncClient(ClientBase):
                 change = asyncio.Event()
                 submission.on_change = change.set
                 await self._wait_for_change(submission, change)
+            if not submission.group.accepted_count and self._has_outcomes_before_close():
+                await self._wait_until(lambda: not self._has_outcomes_before_close())
             return get_result()
         except asyncio.CancelledError:
             submission.on_change = lambda: self._report_unsubmitted_orders(submission)
@@ -285,7 +290,7 @@ class AsyncClient(ClientBase):
                     if self._loop.time() < deadline:
                         self._backlog_timer = self._loop.call_at(deadline, self._process_backlog)
                         return
-                    submission.error = self._create_outcome_timeout_error()
+                    self._abandon_payloads(submission, self._create_outcome_timeout_error())
                 if timer := self._expiry_timers.pop(submission, None):
                     timer.cancel()
                 submission.on_change()

@@ -1,6 +1,5 @@
 """The blocking trading client."""
 
-from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, Self
 
@@ -118,8 +117,10 @@ class Client(ClientBase):
         return self.close_session()
 
     def close(self) -> None:
-        """Drops the connections. Pending orders get no outcome and may still commit."""
-        self._background_poller.stop_polling()
+        """Drops the connections, and passes the outcomes that have arrived to `on_outcome`.
+
+        Pending orders get no outcome and may still commit.
+        """
         self._close_native()
         self._raise_deferred_error()
 
@@ -137,13 +138,17 @@ class Client(ClientBase):
             poller, native, self._driver.lock, self._timeout, self._refusal_reporter
         )
         # The running calls whose payloads are not all accepted, outermost first.
-        self._backlog: deque[Submission] = deque()
+        self._backlog: list[Submission] = []
         # An exception that on_outcome raised after submit had accepted its order.
         self._deferred_error: Exception | None = None
         self._unreturned_number: int | None = None
 
     def _find_unreturned_number(self) -> int | None:
         return self._unreturned_number
+
+    def _has_due_outcomes(self) -> bool:
+        # A signal handler that has interrupted submit cannot wait for its return.
+        return super()._has_due_outcomes() and self._unreturned_number is None
 
     def _raise_deferred_error(self) -> None:
         error, self._deferred_error = self._deferred_error, None
@@ -156,21 +161,24 @@ class Client(ClientBase):
 
     def _send_order(self, group: _native.OrderGroup, timeout: float | None) -> int:
         # A signal handler can raise in any call, so none may follow the `try` block.
+        outer_number = self._unreturned_number
         try:
             try:
                 if self._backlog or self._deferred_error or not self._try_submit(group, timeout):
                     submission = Submission(group, timeout, self._timeout)
                     self._enqueue_orders(submission)
                     submission.raise_if_rejected()
-                self._unreturned_number = group.first_order_number
+                self._unreturned_number = outer_number or group.first_order_number
                 self._driver.poll()
             finally:
-                self._unreturned_number = None
+                self._unreturned_number = outer_number
                 if group.accepted_count:
                     self._background_poller.start_polling()
             return group.first_order_number
         except Exception as error:
             if not group.accepted_count:
+                if isinstance(error, FencelineError) and self._has_outcomes_before_close():
+                    self._dispatch_events()
                 raise
             self._deferred_error = error
             return group.first_order_number
@@ -188,12 +196,12 @@ class Client(ClientBase):
         self._raise_deferred_error()
         try:
             self._backlog.append(submission)
-            submission.has_waited = not all(map(Submission.is_submitted, list(self._backlog)[:-1]))
+            submission.has_waited = not all(map(Submission.is_submitted, self._backlog[:-1]))
             while not submission.is_submitted():
                 timeout = min(self._timeout, submission.get_remaining_seconds())
                 has_progress = self._driver.wait_until(submit_oldest_payloads, timeout)
                 if not (has_progress or self._expire_if_due(submission) or timeout < self._timeout):
-                    submission.error = self._create_outcome_timeout_error()
+                    self._abandon_payloads(submission, self._create_outcome_timeout_error())
         finally:
             self._backlog.pop()
 

@@ -499,7 +499,9 @@ void define_module(py::module_& module) {
            [](const BoundClient& bound) { return bound.client.value().get_generation(); })
       .def("close", [](BoundClient& bound) { bound.client.reset(); })
       .def("get_pending_count",
-           [](const BoundClient& bound) { return bound.client.value().get_pending_count(); })
+           [](const BoundClient& bound) {
+             return bound.client ? bound.client->get_pending_count() : 0;
+           })
       .def_readonly("outcomes", &BoundClient::outcomes)
       .def_readwrite("unreported_refusal", &BoundClient::unreported_refusal)
       .def_readonly("finished_order_numbers", &BoundClient::finished_order_numbers)

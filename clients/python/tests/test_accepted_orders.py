@@ -80,3 +80,48 @@ def test_with_block_reports_an_order_without_an_outcome(stopped_cluster: Path) -
     with pytest.raises(FencelineError, match="1 pending orders") as raised:
         client.__exit__(None)
     assert raised.value.code is ErrorCode.TIMEOUT
+
+
+def test_exit_logs_the_orders_without_an_outcome(stopped_cluster: Path) -> None:
+    program = (
+        "import atexit, sys\n"
+        "atexit.register(lambda: client.submit(b'a', 1e6))\n"
+        "import fenceline\n"
+        "client = fenceline.Client(sys.argv[1], 0, timeout=0.2)"
+    )
+    command = [sys.executable, "-c", program, str(stopped_cluster)]
+    errors = subprocess.run(command, capture_output=True, check=True, timeout=30).stderr
+    assert errors.count(b"1 orders that have no final outcome") == 1
+
+
+def test_close_dispatches_the_outcomes_of_the_background_thread(running_cluster: Path) -> None:
+    outcomes: list[OrderOutcome] = []
+    client = Client(running_cluster, 0, on_outcome=outcomes.append)
+    client.submit(b"a")
+    while client._get_native().get_pending_count() > 0:
+        time.sleep(0.01)
+    assert (client.pending_count, outcomes) == (1, [])
+    client.close()
+    assert [outcome.status for outcome in outcomes] == [OrderStatus.COMMITTED]
+
+
+def test_async_submit_raises_the_close_after_all_outcomes(running_cluster: Path) -> None:
+    outcomes: list[OrderOutcome] = []
+    order_numbers: list[int] = []
+    outcome_counts: list[int] = []
+
+    async def submit_order(client: AsyncClient) -> None:
+        try:
+            order_numbers.append(await client.submit(b"a"))
+        except FencelineError:
+            outcome_counts.append(len(outcomes))
+
+    async def submit_after_supersession() -> None:
+        async with AsyncClient(
+            running_cluster, 0, on_outcome=outcomes.append, max_pending_orders=1
+        ) as client:
+            with Client(running_cluster, 0):
+                await asyncio.gather(*(submit_order(client) for _ in range(10)))
+
+    asyncio.run(submit_after_supersession())
+    assert set(outcome_counts) == {len(order_numbers)}

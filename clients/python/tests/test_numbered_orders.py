@@ -156,3 +156,25 @@ def test_outcome_follows_the_return_of_a_waiting_async_submit(running_cluster: P
 
     asyncio.run(repeat_payloads())
     assert pending_numbers == set()
+
+
+def test_no_order_takes_the_number_of_one_that_timed_out(stopped_cluster: Path) -> None:
+    async def submit_asynchronously() -> list[int | BaseException]:
+        client = AsyncClient(stopped_cluster, 0, first_order_number=1, max_pending_orders=1)
+        calls = [client.submit(b"a", timeout) for timeout in (600, 0.05, 600)]
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        client.close()
+        return results
+
+    assert [getattr(result, "code", result) for result in asyncio.run(submit_asynchronously())] == [
+        1,
+        ErrorCode.TIMEOUT,
+        ErrorCode.UNAVAILABLE,
+    ]
+    client = Client(stopped_cluster, 0, first_order_number=1, max_pending_orders=1)
+    client.submit(b"a")
+    with pytest.raises(FencelineError, match="capacity"):
+        client.commit(b"b", timeout=0.05)
+    with pytest.raises(FencelineError, match="would take its number"):
+        client.submit(b"c")
+    client.close()

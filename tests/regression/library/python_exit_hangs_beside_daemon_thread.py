@@ -10,7 +10,7 @@ import sys
 import time
 
 from cluster_harness import PIPE, Cluster, Process, read_line, write_line
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 MAX_EXIT_SECONDS = 30
 PROGRAM = """
@@ -35,8 +35,6 @@ started.set()
 time.sleep(2)
 print("returning")
 """
-
-expect_failure()
 
 
 def start_program(cluster: Cluster, mode: str) -> Process:

@@ -6,11 +6,9 @@ limit.
 """
 from cluster_harness import Cluster, run_checked
 from fenceline import Client, FencelineError, OrderStatus
-from verdict import IS_CONTROL, expect_failure, finish
+from verdict import IS_CONTROL, finish
 
 ORDERS = [b"BUY %d 100" % number for number in range(1, 21)]
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()

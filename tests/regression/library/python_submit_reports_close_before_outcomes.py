@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import Cluster, run_checked
 from fenceline import Client, ErrorCode, FencelineError, OrderOutcome, OrderStatus
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()
