@@ -9,6 +9,7 @@
 #include "cli/source_options.h"
 #include "config/cluster_directory.h"
 #include "crypto/text_encoding.h"
+#include "history/archive_watermark.h"
 #include "history/verify_archive.h"
 #include "history/wall_time_text.h"
 
@@ -112,13 +113,24 @@ Result<> verify_archive(const VerifyOptions& options) {
   const Result<config::ClusterConfig> config =
       config::load_config(options.source.cluster_directory);
   FENCELINE_RETURN_IF_ERROR(config);
+  const auto watermark = history::read_archive_watermark(options.source.cluster_directory, *config,
+                                                         options.archive.location);
   Result<history::OpenArchive> input = history::open_archive(options.archive, *config);
   FENCELINE_RETURN_IF_ERROR(input);
   const auto log = history::load_operator_log(options.source.cluster_directory, *config);
   FENCELINE_RETURN_IF_ERROR(log);
-  const Result<history::VerifiedArchive> archive =
+  Result<history::VerifiedArchive> archive =
       history::verify_archive(input->reader, *config, options.from_slot, *log);
   FENCELINE_RETURN_IF_ERROR(archive);
+  if (!watermark) {
+    write_diagnostic(
+        "warning: a deletion of the archive's newest objects would not show, because "
+        "its end was not compared with the memory nodes: {}\n",
+        watermark.error().message);
+  } else if (*watermark) {
+    history::check_archive_end(input->reader, options.archive, **watermark)
+        .or_else([&](const Error& error) { archive->problems.push_back(error); });
+  }
   write_output((options.is_json ? format_archive_json : format_archive_text)(
       input->reader.get_generation().generation.statement.number, *archive));
   FENCELINE_RETURN_IF_ERROR(flush_output());
