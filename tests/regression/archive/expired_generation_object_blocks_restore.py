@@ -9,11 +9,9 @@ from archive_helpers import read_archive_status, start_archiving_mirror, wait_fo
 from cluster_harness import NODES, SMALL, STABLE, Cluster, wait_until
 from mock_s3 import MockS3
 from restore_helpers import commit_orders, erase_node
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 LOCATION = "s3://venue/orders"
-
-expect_failure()
 
 with Cluster(tuning={**SMALL, **STABLE}) as cluster:
     store = MockS3()

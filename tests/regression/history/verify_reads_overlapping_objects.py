@@ -13,7 +13,7 @@ with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
     archive, backup = cluster.root / "archive", cluster.root / "backup"
     start_archiving_mirror(cluster, 0, archive)
-    for _ in range(4):
+    for _round in range(4):
         wait_for_archived_slot(cluster, archive, commit_orders(cluster, 400), 20)
     cluster.kill("mirror", 0)
     run_checked(cluster, "backup", "--output", backup)
