@@ -26,6 +26,8 @@ int main(int argc, char** argv) {
   app.add_option_function<uint32_t>(
       "--takeover-timeout-ms", [&](uint32_t count) { options.takeover_timeout = count * 1ms; },
       "Time without a report after which a standby takes over");
+  app.add_option("--divergence-end-slot", options.divergence_end_slot,
+                 "Ignore the messages of a faulty copy up to this slot");
   app.add_option("--last-slot", options.last_slot, "Exit after this slot");
   CLI11_PARSE(app, argc, argv);
 

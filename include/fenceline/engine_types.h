@@ -87,6 +87,9 @@ struct EngineOptions {
   // Gets one line about each snapshot problem, rollback and change of role. By default they go to
   // standard error.
   std::function<void(std::string_view)> on_log;
+  // Up to this slot, the engine ignores a published message that is not its own next one, instead
+  // of failing. It lets the correct copies pass the messages of a faulty one.
+  uint64_t divergence_end_slot = 0;
 };
 
 struct EngineStatus {

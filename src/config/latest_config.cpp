@@ -75,9 +75,11 @@ void LatestConfig::record_membership(uint64_t membership) {
 }
 
 void LatestConfig::record_file(const ClusterConfig& file) {
+  if (file.id != get_config().id || file.operator_key != get_config().operator_key) {
+    return;
+  }
   update_config([&](const ClusterConfig& known) -> std::optional<ClusterConfig> {
-    if (file.id != known.id || file.operator_key != known.operator_key ||
-        !file.has_membership(known.get_membership_number())) {
+    if (!file.has_membership(known.get_membership_number())) {
       return std::nullopt;
     }
     if (!known.has_membership(file.get_membership_number())) {
@@ -96,6 +98,10 @@ void LatestConfig::record_file(const ClusterConfig& file) {
     }
     return config;
   });
+  // Only clients hear of a replica's move, and this process may have had none.
+  for (const Principal node : file.list_nodes()) {
+    record_node(node, file.get_node(node));
+  }
 }
 
 }  // namespace fenceline::config

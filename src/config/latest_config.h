@@ -29,7 +29,8 @@ class LatestConfig {
   // The operator has started a generation of `membership`. If that is later than the current one,
   // the standby takes its place, and no later process of these directories trusts an earlier one.
   void record_membership(uint64_t membership);
-  // Takes a later membership, or else the standby, from the verified `file` of the same cluster.
+  // Takes a later membership, or else the standby and later node entries, from the verified `file`
+  // of the same cluster.
   void record_file(const ClusterConfig& file);
   [[nodiscard]] LatestGeneration& get_generation() { return generation_; }
 

@@ -185,10 +185,13 @@ Result<> EngineCore::handle_stream_error(const Error& error) {
                       position.next_slot - 1));
       return {};
     }
-    return make_error(error.code,
-                      "{}. An engine cannot skip history that retention has removed; start it from "
-                      "a recent snapshot of another copy",
-                      error.message);
+    return make_error(
+        error.code,
+        "{}. An engine cannot skip history that retention has removed; start it from {}",
+        error.message,
+        has_abandoned_snapshot_ ? "the snapshot that was stored with the backup, because a restore "
+                                  "has abandoned the later snapshots"
+                                : "a recent snapshot of another copy");
   }
   if (error.code != ErrorCode::kHistoryChanged) {
     return tl::make_unexpected(error);
@@ -202,6 +205,7 @@ Result<> EngineCore::handle_stream_error(const Error& error) {
     options_.on_log(fmt::format("a restore has abandoned the snapshot {} of slot {}",
                                 candidate_name_, candidate_.position.next_slot - 1));
     FENCELINE_RETURN_IF_ERROR(store_->abandon_snapshot(candidate_name_));
+    has_abandoned_snapshot_ = true;
   }
   return validate_next_snapshot();
 }

@@ -75,6 +75,7 @@ class EngineCore {
   bool is_finished_ = false;
   uint64_t first_slot_ = 1;
   uint64_t rollback_count_ = 0;
+  bool has_abandoned_snapshot_ = false;
 
   // In kValidating: the snapshot, its name or "" for the start of the log, and the older ones.
   Snapshot candidate_;

@@ -42,8 +42,14 @@ SnapshotHeader EngineState::make_header() const {
 
 Result<> EngineState::apply_order(const DeliveredOrder& order) {
   fire_timers(order.timestamp_ns);
-  if (order.client_id == options_.client_id && (order.message || !order.is_void)) {
-    FENCELINE_RETURN_IF_ERROR(record_publication(order));
+  if (order.client_id == options_.client_id && order.message) {
+    FENCELINE_RETURN_IF_ERROR(record_publication(order, *order.message));
+  } else if (order.client_id == options_.client_id && !order.is_void) {
+    // A copy without a client cannot tell it from other orders, so all copies apply it.
+    log_anomaly(foreign_order_count_,
+                fmt::format("slot {} is an order of client {}, which only the engine may use; stop "
+                            "the program that has its key",
+                            order.slot, order.client_id));
   }
   last_slot_ = order.slot;
   trailing_event_count_ = 0;
@@ -87,10 +93,7 @@ Result<> EngineState::send_message(uint32_t recipient_id, std::string_view paylo
         "dropped a message of {} bytes to client {} at slot {}: a message has 1 to {} bytes, and a "
         "client identifier is below {}",
         payload.size(), recipient_id, last_slot_, kMaxOrderBytes, config::kMaxClientCount);
-    if (std::has_single_bit(++invalid_message_count_)) {
-      options_.on_log(
-          fmt::format("{} ({} so far)", failure.value().message, invalid_message_count_));
-    }
+    log_anomaly(invalid_message_count_, failure.value().message);
     return failure;
   }
   if (options_.client_id) {
@@ -103,18 +106,33 @@ void EngineState::set_timer(uint64_t timer_id, int64_t deadline_ns) {
   timers_.set_timer({std::max(deadline_ns, event_time_ns_), timer_id});
 }
 
-Result<> EngineState::record_publication(const DeliveredOrder& order) {
-  const uint64_t index = outbox_.get_published_count();
-  if (!order.message || outbox_.is_empty() ||
-      outbox_.get_message(index) != Message{order.message->recipient_id, order.message->payload}) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "slot {} of client {} is not this copy's message {}: another program uses "
-                      "that client, or the copies of the application compute different results",
-                      order.slot, order.client_id, index + 1);
+void EngineState::log_anomaly(uint64_t& count, std::string_view text) {
+  if (std::has_single_bit(++count)) {
+    options_.on_log(fmt::format("{} ({} so far)", text, count));
   }
-  outbox_.pop_message();
+}
+
+Result<> EngineState::record_publication(const DeliveredOrder& order,
+                                         const AddressedMessage& message) {
+  const uint64_t index = outbox_.get_published_count();
+  if (!outbox_.is_empty() &&
+      outbox_.get_message(index) == Message{message.recipient_id, message.payload}) {
+    outbox_.pop_message();
+  } else if (order.slot <= options_.divergence_end_slot) {
+    options_.on_log(
+        fmt::format("ignoring slot {}, a message to client {} that is not this copy's message {}",
+                    order.slot, message.recipient_id, index + 1));
+  } else {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "slot {} of client {} is not this copy's message {}: another program uses "
+        "that client, or the copies of the application compute different results. If this copy is "
+        "the correct one, stop the faulty one and set divergence_end_slot; see \"If the copies "
+        "disagree\" in docs/guides/engine.md",
+        order.slot, order.client_id, index + 1);
+  }
   publisher_.last_order_number =
-      order.is_permanent_number ? std::optional(order.message->order_number) : std::nullopt;
+      order.is_permanent_number ? std::optional(message.order_number) : std::nullopt;
   return {};
 }
 

@@ -21,7 +21,7 @@ class EngineState final : private EngineOutput {
   // Without the cluster's identifier.
   [[nodiscard]] SnapshotHeader make_header() const;
 
-  // Fails if the publisher's client has submitted anything but the next message.
+  // Fails if the publisher's client has published another message than the next one.
   [[nodiscard]] Result<> apply_order(const DeliveredOrder& order);
   void apply_session_event(const SessionEvent& event);
   // No later event may precede `time_ns`. Returns whether a timer was due.
@@ -38,7 +38,9 @@ class EngineState final : private EngineOutput {
   void set_timer(uint64_t timer_id, int64_t deadline_ns) override;
   void cancel_timer(uint64_t timer_id) override { timers_.cancel_timer(timer_id); }
 
-  [[nodiscard]] Result<> record_publication(const DeliveredOrder& order);
+  void log_anomaly(uint64_t& count, std::string_view text);
+  [[nodiscard]] Result<> record_publication(const DeliveredOrder& order,
+                                            const AddressedMessage& message);
 
   EngineApplication& application_;
   const EngineOptions& options_;
@@ -51,6 +53,7 @@ class EngineState final : private EngineOutput {
   PublisherRecord publisher_;
   // Since the process started.
   uint64_t invalid_message_count_ = 0;
+  uint64_t foreign_order_count_ = 0;
 };
 
 }  // namespace fenceline::engine

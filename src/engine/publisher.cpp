@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::string_view kSupersededCause = "another copy has taken over";
 constexpr Duration kSuspensionRetryDelay = std::chrono::seconds(1);
+constexpr std::chrono::seconds kOpeningLogDelay(5);
 
 // Whether a later session can succeed after one has ended with `code`.
 bool is_transient(ErrorCode code) {
@@ -91,9 +92,15 @@ Result<> Publisher::check_client() {
     enter_standby("the session and the stream are in different history generations");
   } else if (!resumed_order_number_) {
     // A client that has had no session keeps dialing with a revoked key, and gets no on_closed.
-    if (const std::optional<Error> error = client_->get_connection_error();
-        error && error->code == ErrorCode::kUnauthorized) {
+    const std::optional<Error> error = client_->get_connection_error();
+    if (error && error->code == ErrorCode::kUnauthorized) {
       return tl::make_unexpected(*error);
+    }
+    if (host_.get_time() >= opening_log_time_) {
+      opening_log_time_ = kNoDeadline;
+      options_.on_log(fmt::format("the session has not opened for {} s: {}",
+                                  kOpeningLogDelay.count(),
+                                  error ? error->message : "check `fenceline status`"));
     }
   }
   return {};
@@ -107,6 +114,7 @@ Result<> Publisher::open_session() {
   resumed_order_number_.reset();
   close_error_.reset();
   next_opening_time_ = host_.get_time() + options_.takeover_timeout;
+  opening_log_time_ = host_.get_time() + kOpeningLogDelay;
   auto client = host_.connect_client(
       options_.client_id.value_or(0),
       {.on_ready = [this](uint64_t order_number) { resumed_order_number_ = order_number; },

@@ -59,6 +59,8 @@ class Publisher {
   Phase phase_ = Phase::kStandby;
   uint64_t pending_catch_up_count_ = 0;
   TimePoint next_opening_time_ = TimePoint::min();
+  // When an unfinished opening is logged; kNoDeadline afterwards.
+  TimePoint opening_log_time_ = kNoDeadline;
   bool is_closing_ = false;
   // In kPublishing: the index in the outbox of the next message to submit.
   uint64_t next_index_ = 0;

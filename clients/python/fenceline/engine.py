@@ -85,6 +85,7 @@ class Engine:
         takeover_timeout: float = 0.2,
         last_slot: int | None = None,
         max_unpublished_bytes: int = 1 << 30,
+        divergence_end_slot: int = 0,
         state_directory: str | PathLike[str] | None = None,
     ) -> None:
         """Loads the keys, without waiting for the cluster. The options are those of C++.
@@ -105,6 +106,7 @@ class Engine:
             takeover_timeout=takeover_timeout,
             last_slot=last_slot,
             max_unpublished_bytes=max_unpublished_bytes,
+            divergence_end_slot=divergence_end_slot,
         )
 
     def __enter__(self) -> Self:

@@ -22,11 +22,19 @@ class BoundApplication final : public EngineApplication {
         flush_effects_(application.attr("flush_effects")) {}
 
   void apply_order(const DeliveredOrder& order, EngineOutput& output) override {
-    run_python([&] { apply_event(apply_order_, create_order_record(order), output); });
+    run_python([&] {
+      apply_event(apply_order_, create_order_record(order), output, [&] {
+        return fmt::format("slot {}, an order of client {}", order.slot, order.client_id);
+      });
+    });
   }
   void apply_session_event(const SessionEvent& event, EngineOutput& output) override {
     run_python([&] {
-      apply_event(application_.attr("apply_session_event"), create_event_record(event), output);
+      apply_event(application_.attr("apply_session_event"), create_event_record(event), output,
+                  [&] {
+                    return fmt::format("a session event of client {} at {} ns", event.client_id,
+                                       event.timestamp_ns);
+                  });
     });
   }
   void apply_timer(const TimerEvent& timer, EngineOutput& output) override {
@@ -34,7 +42,8 @@ class BoundApplication final : public EngineApplication {
       apply_event(
           application_.attr("apply_timer"),
           create_record(timer_type_, py::int_(timer.timer_id), py::int_(timer.timestamp_ns)),
-          output);
+          output,
+          [&] { return fmt::format("timer {} at {} ns", timer.timer_id, timer.timestamp_ns); });
     });
   }
 
@@ -80,14 +89,21 @@ class BoundApplication final : public EngineApplication {
     }
   }
 
-  void apply_event(const py::object& method, const py::object& event, EngineOutput& output) {
+  template <typename Describer>
+  void apply_event(const py::object& method, const py::object& event, EngineOutput& output,
+                   const Describer& describe_event) {
     std::array<PyObject*, 3> arguments{nullptr, event.ptr(), output_object_.ptr()};
     output_.target = &output;
     const auto result = py::reinterpret_steal<py::object>(PyObject_Vectorcall(
         method.ptr(), &arguments[1], 2 | PY_VECTORCALL_ARGUMENTS_OFFSET, nullptr));
     output_.target = nullptr;
     if (!result) {
-      throw py::error_already_set();
+      const py::error_already_set error;
+      error.value().attr("add_note")(
+          fmt::format("The engine was applying {}. Every copy stops there at each start, until the "
+                      "application handles that event.",
+                      describe_event()));
+      throw py::error_already_set(error);
     }
   }
 
@@ -180,7 +196,7 @@ std::unique_ptr<BoundEngine> create_engine(
     const Cluster& cluster, const py::object& application, std::optional<uint32_t> client_id,
     const std::string& subscriber_name, const std::optional<std::filesystem::path>& snapshot_path,
     double snapshot_period, uint64_t snapshot_slot_interval, double takeover_timeout,
-    std::optional<uint64_t> last_slot, size_t max_unpublished_bytes) {
+    std::optional<uint64_t> last_slot, size_t max_unpublished_bytes, uint64_t divergence_end_slot) {
   return std::make_unique<BoundEngine>(
       cluster, application,
       EngineOptions{.client_id = client_id,
@@ -190,7 +206,8 @@ std::unique_ptr<BoundEngine> create_engine(
                     .snapshot_slot_interval = snapshot_slot_interval,
                     .takeover_timeout = to_duration(takeover_timeout),
                     .last_slot = last_slot.value_or(UINT64_MAX),
-                    .max_unpublished_bytes = max_unpublished_bytes});
+                    .max_unpublished_bytes = max_unpublished_bytes,
+                    .divergence_end_slot = divergence_end_slot});
 }
 
 }  // namespace
@@ -202,7 +219,8 @@ void define_engine(py::module_& module) {
       .def(py::init(&create_engine), py::arg("cluster"), py::arg("application"), py::kw_only(),
            py::arg("client_id"), py::arg("subscriber_name"), py::arg("snapshot_path"),
            py::arg("snapshot_period"), py::arg("snapshot_slot_interval"),
-           py::arg("takeover_timeout"), py::arg("last_slot"), py::arg("max_unpublished_bytes"))
+           py::arg("takeover_timeout"), py::arg("last_slot"), py::arg("max_unpublished_bytes"),
+           py::arg("divergence_end_slot"))
       .def("poll", &BoundEngine::poll)
       .def("stop", [](BoundEngine& bound) { get_value_or_raise(bound.call_engine(&Engine::stop)); })
       .def("is_finished",

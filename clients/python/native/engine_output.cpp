@@ -1,6 +1,7 @@
 #include "engine_output.h"
 
 #include <span>
+#include <utility>
 
 #include "base/error.h"
 #include "conversions.h"
@@ -21,8 +22,19 @@ Integer convert_integer(py::handle argument, std::string_view name) {
   }
 }
 
+// An int that a member's order has chosen must not raise, because that would stop every copy.
+int64_t convert_clamped_integer(py::handle argument, std::string_view name) {
+  if (!py::isinstance<py::int_>(argument)) {
+    return convert_integer<int64_t>(argument, name);
+  }
+  int overflow = 0;
+  const int64_t value = PyLong_AsLongLongAndOverflow(argument.ptr(), &overflow);
+  return overflow == 0 ? value : overflow > 0 ? INT64_MAX : INT64_MIN;
+}
+
 py::object send_message(EngineOutput& output, Arguments arguments) {
-  const auto recipient_id = convert_integer<uint32_t>(arguments[0], "recipient_id");
+  const int64_t value = convert_clamped_integer(arguments[0], "recipient_id");
+  const uint32_t recipient_id = std::in_range<uint32_t>(value) ? value : UINT32_MAX;
   if (PyObject_CheckBuffer(arguments[1]) == 0) {
     throw py::type_error(fmt::format("payload has the type {}; pass a bytes-like object",
                                      Py_TYPE(arguments[1])->tp_name));
@@ -37,7 +49,7 @@ py::object send_message(EngineOutput& output, Arguments arguments) {
 
 py::object set_timer(EngineOutput& output, Arguments arguments) {
   output.set_timer(convert_integer<uint64_t>(arguments[0], "timer_id"),
-                   convert_integer<int64_t>(arguments[1], "deadline_ns"));
+                   convert_clamped_integer(arguments[1], "deadline_ns"));
   return py::none();
 }
 

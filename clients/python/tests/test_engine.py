@@ -146,11 +146,23 @@ def test_misuse_raises(cluster: Path) -> None:
 
 @pytest.mark.parametrize(
     "arguments, text",
-    [((1, "text"), "bytes-like"), ((-1, b"x"), "recipient_id is -1"), ((1,), "2 arguments")],
+    [((1, "text"), "bytes-like"), (("1", b"x"), "recipient_id is"), ((1,), "2 arguments")],
 )
 def test_invalid_argument_raises(cluster: Path, arguments: tuple[Any, ...], text: str) -> None:
     with pytest.raises(TypeError, match=text):
         Engine(cluster, Recorder(lambda output: output.send_message(*arguments))).run()
+
+
+def test_out_of_range_ints_do_not_raise(cluster: Path) -> None:
+    results: list[bool] = []
+
+    def use_large_ints(output: EngineOutput) -> None:
+        output.set_timer(8, 1 << 70)
+        results.extend(output.send_message(recipient, b"x") for recipient in (-1, 1 << 32, 1 << 70))
+
+    with Engine(cluster, Recorder(use_large_ints), last_slot=1) as engine:
+        engine.run()
+    assert results == [False] * 3
 
 
 def test_invalid_start_is_refused(cluster: Path, stopped_cluster: Path, tmp_path: Path) -> None:

@@ -1,7 +1,7 @@
 #include "engine/api/snapshot_files.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
+#include <unistd.h>
 
 #include <absl/strings/numbers.h>
 
@@ -42,19 +42,9 @@ Result<std::unique_ptr<SnapshotFiles>> SnapshotFiles::open_path(const fs::path& 
                       "snapshot_path {} is a directory; name a file in it", path.string());
   }
   fs::create_directories(absolute_path.parent_path(), error);
-  const std::string lock_path = absolute_path.string() + ".lock";
-  FileDescriptor lock(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!lock.is_open()) {
-    return make_system_error("cannot create " + lock_path);
-  }
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    return errno == EWOULDBLOCK
-               ? make_error(ErrorCode::kInvalidArgument,
-                            "another engine uses snapshot_path {}; give each copy its own",
-                            path.string())
-               : make_system_error("cannot lock " + lock_path);
-  }
-  auto store = std::make_unique<SnapshotFiles>(absolute_path, std::move(lock));
+  Result<std::unique_ptr<SnapshotLock>> lock = SnapshotLock::acquire(absolute_path);
+  FENCELINE_RETURN_IF_ERROR(lock);
+  auto store = std::make_unique<SnapshotFiles>(absolute_path, *std::move(lock));
   const auto incomplete_files = store->list_files(kNewSuffix);
   FENCELINE_RETURN_IF_ERROR(incomplete_files);
   for (const auto& [suffix, file] : *incomplete_files) {

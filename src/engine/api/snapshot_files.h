@@ -8,7 +8,7 @@
 #include <future>
 #include <map>
 
-#include "base/file_descriptor.h"
+#include "engine/api/snapshot_lock.h"
 #include "engine/engine_host.h"
 
 namespace fenceline::engine {
@@ -19,7 +19,7 @@ class SnapshotFiles final : public SnapshotStore {
   [[nodiscard]] static Result<std::unique_ptr<SnapshotFiles>> open_path(
       const std::filesystem::path& path);
 
-  SnapshotFiles(std::filesystem::path path, FileDescriptor lock)
+  SnapshotFiles(std::filesystem::path path, std::unique_ptr<SnapshotLock> lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
   [[nodiscard]] Result<std::vector<std::string>> list_snapshots() override;
@@ -41,7 +41,7 @@ class SnapshotFiles final : public SnapshotStore {
   [[nodiscard]] Result<> store_bytes(std::string_view bytes) const;
 
   std::filesystem::path path_;
-  FileDescriptor lock_;
+  std::unique_ptr<SnapshotLock> lock_;
   // Its destructor waits for the write, which uses the other members.
   std::future<Result<std::string>> write_;
 };

@@ -1,7 +1,8 @@
 """EN1: a standby copy that diverges deposes the correct publisher, and the correct copies stop.
 
 Two correct copies run, one of which publishes. A third starts with a faulty release, which computes
-one extra message for an order. With --control the third copy is correct too.
+one extra message for an order. With --control the third copy is correct too. The ceiling is that
+the procedure of docs/guides/engine.md gets a correct copy running again.
 """
 import sys
 import time
@@ -27,7 +28,7 @@ with Engine(sys.argv[1], FaultyOrderBook(), client_id=9) as engine:
     engine.run()
 """
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 with Cluster() as cluster:
     cluster.start_all()
@@ -57,9 +58,19 @@ with Cluster() as cluster:
     exit_codes = [copy.poll() for copy in correct_copies.values()]
     is_published = b"WRONG FILL" in read_messages(cluster)
     print(read_engine_log(cluster, "a")[-500:])
+    third_exit_code = third_copy.poll()
+    for copy in (third_copy, *correct_copies.values()):
+        copy.kill()
+        copy.wait()
+    start_engine(cluster, "a", divergence_end_slot=cluster.status()["last_slot"])
+    with Client(cluster.dir, 1) as client:
+        client.commit(b"P 1 22")
+    has_recovered = wait_until(lambda: len(read_messages(cluster)[-1]) == 22, 30)
+    message_sizes = [len(message) for message in read_messages(cluster) if b"WRONG" not in message]
     finish(
         exit_codes == [None, None] and not is_published,
         f"expected that only a diverging copy stops; got the exit codes {exit_codes} of the"
-        f" restarted correct copies and {third_copy.poll()} of the third, and wrong message"
+        f" restarted correct copies and {third_exit_code} of the third, and wrong message"
         f" published={is_published}",
+        is_within_ceiling=has_recovered and message_sizes == [21, 22],
     )

@@ -2,6 +2,8 @@
 
 With --control the order is well-formed.
 """
+import re
+
 from cluster_harness import Cluster, wait_until
 from engine_support import read_engine_log, read_messages, start_engine
 from fenceline import Client
@@ -34,4 +36,5 @@ with Cluster() as cluster:
         has_answer,
         f"expected an answer to another member's later order; got answer={bool(has_answer)} and"
         f" {exit_count} exits of copies",
+        is_within_ceiling=re.search(r"\d, an order of client 1\.", read_engine_log(cluster, "a")),
     )

@@ -36,4 +36,5 @@ with Cluster() as cluster:
         message_count == ORDER_COUNT,
         f"expected {ORDER_COUNT} messages after the resumption; got {message_count}, and the exit"
         f" codes {exit_codes}",
+        is_within_ceiling="max_unpublished_bytes" in read_engine_log(cluster, "a"),
     )

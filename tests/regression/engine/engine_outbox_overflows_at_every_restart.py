@@ -43,4 +43,5 @@ with Cluster() as cluster:
         message_count == ORDER_COUNT and not exit_codes,
         f"expected {ORDER_COUNT} messages and no failure; got {message_count}, and the exit codes"
         f" {exit_codes}",
+        is_within_ceiling="max_unpublished_bytes" in read_engine_log(cluster, "a"),
     )

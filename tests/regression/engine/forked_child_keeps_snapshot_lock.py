@@ -7,9 +7,7 @@ import multiprocessing
 
 from cluster_harness import Cluster
 from fenceline import DeliveredOrder, Engine, EngineApplication, EngineOutput, FencelineError
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 class OrderCounter(EngineApplication):

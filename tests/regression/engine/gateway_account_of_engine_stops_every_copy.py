@@ -10,9 +10,7 @@ from cluster_harness import Cluster, wait_until
 from engine_support import read_engine_log, read_messages, start_engine
 from fenceline import Client
 from operator_support import SoupConnection, load_account
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -7,9 +7,7 @@ import time
 
 from cluster_harness import Cluster
 from fenceline import Client, DeliveredOrder, Engine, EngineApplication, EngineOutput
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 
 class Forwarder(EngineApplication):

@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import Cluster, run_checked, wait_until
 from engine_support import read_engine_log, read_messages, start_engine
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def submit_order(cluster: Cluster, token: int, timeout: float) -> float | None:

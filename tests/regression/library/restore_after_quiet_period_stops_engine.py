@@ -46,7 +46,7 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster
         finish(
             False,
             f"expected exit code 0; got {engine.returncode}: {errors.strip()}",
-            is_within_ceiling=engine.returncode == 1 and "cannot skip history" in errors,
+            is_within_ceiling=engine.returncode == 1 and "stored with the backup" in errors,
         )
     resting_count = json.loads(output.splitlines()[-1])["resting_count"]
     finish(

@@ -21,6 +21,16 @@ TEST(LatestConfigTest, KeepsTheLatestEntryAndNeverChangesAnEarlierResult) {
   EXPECT_EQ(initial.get_node(kReplica).host, "initial");
 }
 
+TEST(LatestConfigTest, TakesOnlyLaterEntriesFromAFile) {
+  LatestConfig latest({.replicas = {{.host = "initial"}}});
+  latest.record_file({.replicas = {{.host = "moved", .move_count = 2}}});
+  latest.record_file({.replicas = {{.host = "stale", .move_count = 1}}});
+  ClusterConfig foreign_file{.replicas = {{.host = "foreign", .move_count = 3}}};
+  foreign_file.operator_key.fill(1);
+  latest.record_file(foreign_file);
+  EXPECT_EQ(latest.get_config().get_node(kReplica).host, "moved");
+}
+
 TEST(LatestConfigTest, ConcurrentThreadsLoseNoEntry) {
   constexpr uint64_t kLastVersion = 500;
   LatestConfig latest({.memory_nodes = std::vector<NodeConfig>(4)});

@@ -93,11 +93,27 @@ TEST_F(EngineStateTest, OnlyTheNextMessageOfTheEnginesClientCountsAsPublished) {
   EXPECT_TRUE(state_.apply_order({.slot = 3, .client_id = kEngineId, .is_void = true}));
   EXPECT_EQ(state_.get_outbox().get_published_count(), 0);
   EXPECT_FALSE(apply_message(kEngineId, "other"));
-  EXPECT_FALSE(state_.apply_order({.slot = 4, .client_id = kEngineId, .payload = "fill"}));
+  EXPECT_TRUE(state_.apply_order({.slot = 4, .client_id = kEngineId, .payload = "fill"}));
+  EXPECT_EQ(state_.get_outbox().get_published_count(), 0);
+  EXPECT_THAT(log_, ElementsAre(HasSubstr("slot 4 is an order of client 9")));
   EXPECT_TRUE(apply_message(kEngineId, "fill"));
   EXPECT_EQ(state_.get_publisher().last_order_number, 7);
   EXPECT_FALSE(apply_message(kEngineId, "fill"));
-  EXPECT_EQ(application_.events.size(), 1);
+  EXPECT_EQ(application_.events.size(), 2);
+}
+
+TEST_F(EngineStateTest, OtherMessagesAreIgnoredOnlyUpToTheDivergenceEndSlot) {
+  options_.divergence_end_slot = 4;
+  application_.action = [](EngineOutput& output) { output.send_message(1, "fill"); };
+  apply_order(1);
+  EXPECT_TRUE(apply_message(kEngineId, "wrong"));
+  EXPECT_EQ(state_.get_outbox().get_published_count(), 0);
+  EXPECT_EQ(state_.get_publisher().last_order_number, 7);
+  EXPECT_TRUE(apply_message(kEngineId, "fill"));
+  EXPECT_TRUE(apply_message(kEngineId, "extra"));
+  EXPECT_FALSE(apply_message(kEngineId, "extra"));
+  EXPECT_EQ(state_.get_outbox().get_published_count(), 1);
+  EXPECT_THAT(log_, ElementsAre(HasSubstr("ignoring slot 2"), HasSubstr("ignoring slot 4")));
 }
 
 }  // namespace
