@@ -187,6 +187,22 @@ uint64_t find_active_format(const config::ClusterConfig& config, const ClusterSt
   return format;
 }
 
+// Without an answer of a majority this is unknown, and the standby may be needed at once.
+bool is_standby_unknown_to_nodes(const ClusterStatus& status, const config::ClusterConfig& config) {
+  const uint64_t checksum =
+      memory::compute_standby_checksum(memory::make_standby_contacts(config).mirrors);
+  const auto has_stored_standby = [&](const NodeStatus& node) {
+    // Release 0.4.0 reports no checksum.
+    return node.node.role == Role::kMemoryNode && node.metrics &&
+           (get_node_release(node).newest_format > wire::kBaseFormat
+                ? node.metrics->get_value("standby_checksum") == checksum
+                : node.metrics->get_value("standby_mirrors") > 0);
+  };
+  const uint32_t majority = config.get_quorums().memory_majority;
+  return status.list_reachable_nodes(Role::kMemoryNode).size() >= majority &&
+         std::ranges::count_if(status.nodes, has_stored_standby) < majority;
+}
+
 StandbyStatus summarize_standby(const ClusterStatus& status, const config::ClusterConfig& config) {
   const config::ClusterConfig site = config::get_standby_config(config);
   StandbyStatus summary{site.site};
@@ -212,7 +228,9 @@ StandbyStatus summarize_standby(const ClusterStatus& status, const config::Clust
       summary.is_promoted |= node.metrics->get_value("standby") == 0;
     }
   }
-  summary.is_ready = 2 * mirror_count >= config.list_standby_mirrors().size() &&
+  summary.is_unknown_to_nodes = is_standby_unknown_to_nodes(status, config);
+  summary.is_ready = !summary.is_unknown_to_nodes &&
+                     2 * mirror_count >= config.list_standby_mirrors().size() &&
                      replica_count >= site.get_quorums().witness &&
                      memory_node_count >= site.get_quorums().memory_majority;
   return summary;

@@ -35,6 +35,8 @@ struct StandbyStatus {
   bool is_current = false;
   // Enough of its servers answer, and read the active format, to be promoted and to trade.
   bool is_ready = false;
+  // No majority of the active memory nodes has stored its mirrors, so it would fence nothing.
+  bool is_unknown_to_nodes = false;
   // A node has entered a generation, which the cluster file does not show.
   bool is_promoted = false;
 };

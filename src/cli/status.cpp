@@ -304,10 +304,15 @@ std::string describe_standby(const StandbyStatus& standby) {
         standby.site);
   }
   return fmt::format(
-      "Standby site {}, {}, {}, {}\n", standby.site, standby.is_ready ? "ready" : "NOT READY",
+      "Standby site {}, {}, {}, {}\n{}", standby.site, standby.is_ready ? "ready" : "NOT READY",
       standby.is_current ? "current" : "BEHIND",
       standby.lag ? fmt::format("lag {:.3f} s", std::chrono::duration<double>(*standby.lag).count())
-                  : "no mirror answers");
+                  : "no mirror answers",
+      standby.is_unknown_to_nodes
+          ? "The memory nodes have not stored the standby's mirrors, so a promotion would not "
+            "fence this site. Run those mirrors with the current cluster.toml; if they do, repeat "
+            "`fenceline admin add-mirror` for one of them, and copy that file again\n"
+          : "");
 }
 
 std::string format_table(const config::ClusterConfig& config, const StatusReport& report) {

@@ -37,7 +37,10 @@ std::optional<uint64_t> Election::poll_term() {
   candidacy_ping_id_ = context_.remote.start_ping(ByteView{});
   pinged_nodes_ = context_.remote.select_nodes(&learner::NodeView::is_active);
   suspicions_.reset();
-  transfer_term_.reset();
+  // With a standing vote, the transfer's first requests can start an earlier term.
+  if (transfer_term_ <= term) {
+    transfer_term_.reset();
+  }
   has_leader_resigned_ = false;
   first_decided_count_.reset();
   exclusion_time_.reset();

@@ -352,8 +352,16 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
       const bool has_room = builder_.append_entry(entry, /*is_signed=*/true);
       FENCELINE_CHECK(has_room);
     }
+    // A backlog of renewals leaves every other bundle to the orders.
+    const bool has_order_priority = std::exchange(has_order_priority_, false);
+    if (has_order_priority) {
+      entries_.fill_bundle(builder_);
+    }
     renewals_.fill_bundle(builder_);
-    entries_.fill_bundle(builder_);
+    if (!has_order_priority) {
+      entries_.fill_bundle(builder_);
+      has_order_priority_ = renewals_.has_queued_entries();
+    }
     if (builder_.entry_count > 0) {
       last_bundle_time_ = context_.host.get_time();
       bundles_.submit_bundle(builder_);

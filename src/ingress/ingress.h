@@ -38,6 +38,7 @@ class Ingress {
   void on_clock_statement(const session::ClockStatement& statement) {
     renewals_.record_clock(statement);
   }
+  [[nodiscard]] Duration get_renewal_delay() const { return renewals_.get_queue_delay(); }
   // An entry of this ingress was applied. get_macs().send_entries() must follow its bundle.
   void on_own_entry(const session::EntryRecord& record, wire::CausalPath path) {
     if (record.kind == session::EntryKind::kMove) {
@@ -114,6 +115,8 @@ class Ingress {
   SessionRouter sessions_;
   MacRouter macs_;
   RenewalService renewals_{context_, entries_.get_scheduler()};
+  // Whether the next bundle takes orders before renewals.
+  bool has_order_priority_ = false;
   LoadController load_;
 
   std::vector<session::Entry> decoded_entries_;

@@ -6,9 +6,20 @@
 namespace fenceline::ingress {
 namespace {
 
+// One lease for each client.
+constexpr size_t kMaxQueuedRenewalCount = config::kMaxClientCount;
+
 // A statement of an earlier generation or key proves nothing to a holder.
 auto get_rank(const session::ClockStatement& statement) {
   return std::tie(statement.generation, statement.signature.key.version, statement.lease_time);
+}
+
+Bytes encode_entry(ClientId client, const session::TimedRenewal& renewal) {
+  Bytes entry;
+  session::append_entry(entry, {.kind = session::EntryKind::kTimedRenewal,
+                                .client = client,
+                                .payload = wire::encode(renewal)});
+  return entry;
 }
 
 }  // namespace
@@ -43,14 +54,14 @@ bool RenewalService::enqueue_renewal(ClientId client, const session::TimedRenewa
   if (!context_.state.has_effect(renewal)) {
     return true;
   }
-  Bytes entry;
-  session::append_entry(entry, {.kind = session::EntryKind::kTimedRenewal,
-                                .client = client,
-                                .payload = wire::encode(renewal)});
-  if (renewal.lease_time > Duration::zero() && entries_.get_size_bytes() < kTotalQueueLimitBytes &&
+  if (renewal.lease_time > Duration::zero() && renewals_.size() < kMaxQueuedRenewalCount &&
       ++get_usage(client).renewal_count <= kMaxLinksPerClient) {
-    entries_.push_run(entry);
-  } else if (!scheduler_.enqueue_entries(client, entry, {})) {
+    // A later renewal repeats the releases of the one that it replaces.
+    const RenewalKey key(client, renewal.lease_key);
+    if (renewals_.insert_or_assign(key, renewal).second) {
+      queue_.push_back({key, context_.host.get_time()});
+    }
+  } else if (!scheduler_.enqueue_entries(client, encode_entry(client, renewal), {})) {
     // The holder repeats its releases.
     ++context_.counters.refused_queue_full;
   }
@@ -58,12 +69,16 @@ bool RenewalService::enqueue_renewal(ClientId client, const session::TimedRenewa
 }
 
 void RenewalService::fill_bundle(sequencer::BundleBuilder& builder) {
-  while (!entries_.is_empty()) {
-    const QueuedEntry front = entries_.peek_entry();
-    if (!builder.append_entry(front.encoded, /*is_signed=*/true)) {
+  while (!queue_.empty()) {
+    const auto front = renewals_.find(queue_.front().key);
+    const auto& [key, renewal] = *front;
+    // Another ingress may have renewed the lease meanwhile.
+    if (context_.state.has_effect(renewal) &&
+        !builder.append_entry(encode_entry(key.first, renewal), /*is_signed=*/true)) {
       return;
     }
-    entries_.pop_entry(front);
+    renewals_.erase(front);
+    queue_.pop_front();
   }
 }
 

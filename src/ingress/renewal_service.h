@@ -3,8 +3,12 @@
 //
 // Limit: kMaxLinksPerClient proofs and as many prioritized renewals per client, in each
 // kRenewalInterval of lease time. A further renewal waits in the client's queue of the scheduler.
+// Of one client's waiting renewals for one lease, only the latest stays.
 // Thread: the core thread.
 #pragma once
+
+#include <deque>
+#include <map>
 
 #include "ingress/submission_scheduler.h"
 #include "sequencer/replica_context.h"
@@ -25,7 +29,11 @@ class RenewalService {
   [[nodiscard]] bool enqueue_renewal(ClientId client, const session::TimedRenewal& renewal);
   void fill_bundle(sequencer::BundleBuilder& builder);
 
-  [[nodiscard]] bool has_queued_entries() const { return !entries_.is_empty(); }
+  [[nodiscard]] bool has_queued_entries() const { return !queue_.empty(); }
+  // How long the first queued renewal has waited for a bundle.
+  [[nodiscard]] Duration get_queue_delay() const {
+    return queue_.empty() ? Duration::zero() : context_.host.get_time() - queue_.front().start_time;
+  }
 
  private:
   struct ClientUsage {
@@ -33,6 +41,14 @@ class RenewalService {
     int64_t interval_index = 0;
     size_t proof_count = 0;
     size_t renewal_count = 0;
+  };
+
+  // The client is part of it, because nobody has verified the renewal yet.
+  using RenewalKey = std::pair<ClientId, crypto::PublicKey>;
+
+  struct QueuedRenewal {
+    RenewalKey key;
+    TimePoint start_time;
   };
 
   // Of the current interval.
@@ -43,7 +59,9 @@ class RenewalService {
   // Each replica's statement with the highest lease time, in descending lease time.
   std::vector<session::ClockStatement> clocks_;
   std::vector<ClientUsage> usages_;
-  EntryQueue entries_;
+  // Both have the same keys.
+  std::deque<QueuedRenewal> queue_;
+  std::map<RenewalKey, session::TimedRenewal> renewals_;
 };
 
 }  // namespace fenceline::ingress

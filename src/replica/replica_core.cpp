@@ -56,8 +56,8 @@ TimePoint ReplicaCore::poll() {
   // The elements of a braced list are evaluated in order, the most urgent first.
   const TimePoint deadline = std::min(
       {poll_log(), publish_status(), attestations_.poll(), submit_bundles(), rate_limiter_.poll(),
-       propose_batches(), leader_monitor_.poll(), query_relay_.poll(), query_service_.poll(),
-       query_relay_.send_replies(), clients_.poll(), advance_shutdown()});
+       propose_batches(), leader_monitor_.poll(ingress_.get_renewal_delay()), query_relay_.poll(),
+       query_service_.poll(), query_relay_.send_replies(), clients_.poll(), advance_shutdown()});
   ingress_.update_hints(log_.get_epoch().term, log_.is_storage_full());
   report_stall();
   // The load's commit time is too low if commits are sparse.

@@ -68,7 +68,7 @@ void LeaderMonitor::on_malformed_batch(uint64_t term) {
   log_.set_suspicion(Suspicion::kMalformedBatch, true);
 }
 
-TimePoint LeaderMonitor::poll() {
+TimePoint LeaderMonitor::poll(Duration renewal_delay) {
   const TimePoint now = context_.host.get_time();
   consensus::RoundTripProbe& probe = log_.get_round_trip_probe();
   const Duration floor = get_turnaround_floor();
@@ -121,7 +121,8 @@ TimePoint LeaderMonitor::poll() {
   }
   update_suspicions();
   // Too few correct replicas may be running to depose the leader.
-  lease_timer_.set_paused(suspects_censorship_ || max_bundle_age > kMaxLeaseTimePerBundle);
+  lease_timer_.set_paused(suspects_censorship_ ||
+                          std::max(max_bundle_age, renewal_delay) > kMaxLeaseTimePerBundle);
   // The leader needs the round trip for its window.
   if ((can_judge || log_.is_leading()) && needs_probe) {
     probe.request_sample();

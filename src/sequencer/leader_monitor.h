@@ -21,7 +21,7 @@ class LeaderMonitor {
 
   void on_term_change();
   void on_malformed_batch(uint64_t term);
-  TimePoint poll();
+  TimePoint poll(Duration renewal_delay);
 
   // Whether the other followers should time this replica's bundles too.
   [[nodiscard]] bool should_relay() const { return should_relay_; }

@@ -25,7 +25,7 @@ class LeaseTimer {
     const Duration log_advance = log_time - std::exchange(log_time_, log_time);
     lead_ = std::clamp(lead_ + elapsed - log_advance, Duration::zero(), kMaxLead);
   }
-  // Set while the leader withholds bundles, which may hold renewals.
+  // Set while renewals wait for a bundle, or the leader withholds bundles, which may hold them.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   // The current leader did not cause the lead.
   void discard_excess_lead() { lead_ = std::min(lead_, kToleratedLead - kStatusInterval); }

@@ -116,6 +116,7 @@ void Simulation::start_standby(const config::ClusterOptions& options) {
       process = &standby_memory_nodes_.emplace_back(standby_environment_, identity);
     } else {
       process = &mirrors_.emplace_back(environment_, identity, archive_);
+      cluster_.keys.emplace(server, key);
     }
     process->set_key(key, node.get_certified_key());
     process->start();

@@ -7,12 +7,10 @@ import time
 
 from cluster_harness import Cluster
 from stress_support import PollerLoad, start_memory_nodes_with_latency, use_tmpfs
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 CLIENT_COUNT, PROCESS_COUNT = 2000, 8
 WRITE_LATENCY_MS = 150
-
-expect_failure(is_timing_dependent=True)
 
 use_tmpfs()
 with Cluster(clients=CLIENT_COUNT, tuning={}) as cluster:

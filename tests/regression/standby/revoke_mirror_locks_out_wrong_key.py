@@ -9,9 +9,7 @@ from archive_helpers import parse_rows, start_archiving_mirror, wait_for_archive
 from cluster_harness import SMALL, Cluster, run_checked
 from restore_helpers import commit_orders
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=SMALL) as cluster:
     archive = cluster.root / "archive"

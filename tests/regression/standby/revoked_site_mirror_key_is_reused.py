@@ -6,11 +6,9 @@ With --control there is no promotion, and the mirror belongs to the first site.
 from cluster_harness import NULL, SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 MIRROR_ID = 5
-
-expect_failure()
 
 
 def is_mirror_current() -> bool:

@@ -6,9 +6,7 @@ mirrors running. With --control it restarts the mirrors too.
 from cluster_harness import NODES, SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

@@ -18,6 +18,12 @@ SimulationOptions make_options() {
 
 class StandbyGrantTest : public testing::Test {
  protected:
+  // A scripted peer presents no signature, so the nodes must have its key in their cluster file.
+  void SetUp() override {
+    std::ranges::for_each(simulation.get_memory_nodes(), &Process::restart);
+    ASSERT_TRUE(simulation.wait_until_ready());
+  }
+
   template <typename Message>
   void send_as_mirror(MirrorId id, const Message& message) {
     ScriptedPeer& peer = simulation.add_scripted_peer(to_principal(id));
@@ -67,15 +73,13 @@ TEST_F(StandbyGrantTest, OnlyAStandbyMirrorWithAHigherNumberReplacesTheList) {
 
 TEST_F(StandbyGrantTest, MirrorPlacesOnlyItsOwnArchiveHold) {
   const memory::ArchiveHold hold{.mirror = kOrdinaryMirror, .archive_number = 1};
-  const auto count_held_bytes = [&] {
-    return sum_metric(simulation.get_memory_nodes(), "unarchived_bytes");
+  const auto has_hold = [&] {
+    return simulation.get_memory_node(0).get_metrics().contains("unarchived_bytes");
   };
-  ASSERT_TRUE(simulation.wait_until(
-      [&] { return simulation.get_memory_node(0).get_metric("trim_slot") > 0; }));
   send_as_mirror(kStandbyMirror, hold);
-  EXPECT_EQ(count_held_bytes(), 0);
+  EXPECT_FALSE(has_hold());
   send_as_mirror(kOrdinaryMirror, hold);
-  EXPECT_GT(count_held_bytes(), 0);
+  EXPECT_TRUE(has_hold());
 }
 
 }  // namespace
