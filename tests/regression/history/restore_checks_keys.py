@@ -6,7 +6,7 @@ import shutil
 from pathlib import Path
 
 from archive_helpers import list_objects, start_archiving_mirror, wait_for_archived_slot
-from cluster_harness import NODES, STABLE, Cluster, get_data_directory, run_checked
+from cluster_harness import NODES, SMALL, STABLE, Cluster, get_data_directory, run_checked
 from restore_helpers import (
     commit_orders,
     corrupt_segment,
@@ -22,11 +22,11 @@ def restore_node(source: Path, *options: object) -> tuple[int | None, str, str]:
     return cluster.run("restore", "--id", 0, "--input", source, *options)
 
 
-with Cluster(tuning=STABLE) as cluster:
+with Cluster(tuning={**SMALL, **STABLE}) as cluster:
     cluster.start_all()
     archive, backup = cluster.root / "archive", cluster.root / "backup"
     start_archiving_mirror(cluster, 0, archive)
-    target_slot = commit_orders(cluster, 100, size=20)
+    target_slot = commit_orders(cluster, 3000)
     wait_for_archived_slot(cluster, archive, target_slot, 20)
     run_checked(cluster, "backup", "--output", backup)
     reader_directory = cluster.root / "reader"
@@ -62,6 +62,10 @@ with Cluster(tuning=STABLE) as cluster:
         fail_test(f"expected a refusal of the revoked key; got {exit_code} and {errors!r}")
 
     corrupt_segment(list_objects(archive, "batches")[-1], 20, size=1)
+    # A checkpoint after that segment would make it unnecessary.
+    last_checkpoint = list_objects(archive, "checkpoints")[-1]
+    if int(last_checkpoint.name.split("-")[1]) > target_slot:
+        corrupt_segment(last_checkpoint, 20, size=1)
     exit_code, _, errors = restore_node(archive, "--to-slot", target_slot, "--skip-signature-check")
     finish(
         exit_code == 0 and "may admit keys that were revoked" in errors,
