@@ -136,8 +136,8 @@ struct ClientOptions {
   // their messages of one poll share packets. Each still proves its own key. Set it for many
   // clients on one thread. It is off because a lost packet delays all; see journal/shared-links.md.
   bool should_share_links = false;
-  // The end of the session after close_session or abort_session fails no read, and further reads
-  // may follow on_closed. The client keeps its connections until its destruction.
+  // A close, a suspension, an expired lease or another process's session fails no read, and further
+  // reads may follow on_closed. The client keeps its connections until its destruction.
   bool can_read_after_close = false;
 };
 

@@ -456,7 +456,7 @@ void ClientCore::on_session_ended(const Error& cause) {
   // After the other causes, the replicas refuse the key or lack the history.
   const bool is_readable = cause.code == ErrorCode::kUnavailable ||
                            cause.code == ErrorCode::kTimeout || cause.code == ErrorCode::kSuspended;
-  if (!options_.can_read_after_close || !is_close_requested_ || !is_ready() || !is_readable) {
+  if (!options_.can_read_after_close || !is_ready() || !is_readable) {
     enter_closed_state(cause);
     return;
   }

@@ -5,11 +5,9 @@ the operator suspends the account. With --control the suspension follows the rep
 """
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, run_admin, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT = 100_000
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()
