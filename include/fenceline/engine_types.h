@@ -82,7 +82,8 @@ struct EngineOptions {
   std::chrono::nanoseconds takeover_timeout = std::chrono::milliseconds(200);
   // The engine finishes directly after this slot.
   uint64_t last_slot = UINT64_MAX;
-  // With more bytes of messages that no copy has published, the engine fails with kBackPressure.
+  // With more bytes of messages that no copy has published, the engine applies no further event
+  // until all of them are published.
   size_t max_unpublished_bytes = size_t{1} << 30;
   // Gets one line about each snapshot problem, rollback and change of role. By default they go to
   // standard error.

@@ -54,7 +54,7 @@ void EngineCore::request_stop() {
 
 Result<> EngineCore::save_final_snapshot() {
   FENCELINE_RETURN_IF_ERROR(result_);
-  if (store_ == nullptr || phase_ != Phase::kFollowing) {
+  if (!can_save_snapshot() || phase_ != Phase::kFollowing) {
     return {};
   }
   finish_snapshot();
@@ -81,6 +81,16 @@ Result<> EngineCore::advance_phase() {
   if (stream_error_ && !is_finished_) {
     return handle_stream_error(*std::exchange(stream_error_, std::nullopt));
   }
+  if (const std::optional<uint64_t> generation = subscriber_->get_generation();
+      preview_cursor_ && generation && generation != preview_cursor_->generation && !is_finished_) {
+    ++rollback_count_;
+    options_.on_log(
+        "a new generation may lack messages that were published; returning to an older snapshot");
+    return start_recovery();
+  }
+  if (application_cursor_ && state_.get_outbox().is_empty() && !is_finished_) {
+    return end_preview();
+  }
   if (has_passed_mirror_ && !is_finished_) {
     return connect_stream(subscriber_->get_position(), SubscriberSource::kMemoryNodes);
   }
@@ -92,6 +102,8 @@ Result<> EngineCore::advance_phase() {
 }
 
 Result<> EngineCore::start_recovery() {
+  application_cursor_.reset();
+  preview_cursor_.reset();
   older_names_.clear();
   if (store_ != nullptr) {
     finish_snapshot();
@@ -193,6 +205,11 @@ Result<> EngineCore::handle_stream_error(const Error& error) {
                                   "has abandoned the later snapshots"
                                 : "a recent snapshot of another copy");
   }
+  if (error.code == ErrorCode::kUnavailable) {
+    options_.on_log(fmt::format("waiting for the history after slot {}: {}",
+                                subscriber_->get_position().next_slot - 1, error.message));
+    return connect_stream(subscriber_->get_position(), source_);
+  }
   if (error.code != ErrorCode::kHistoryChanged) {
     return tl::make_unexpected(error);
   }
@@ -229,16 +246,17 @@ Result<> EngineCore::start_following() {
 
 Result<> EngineCore::finish_round() {
   // Another history can have events before this time, so it becomes part of the position.
-  if (!is_finished_ && state_.fire_timers(subscriber_->get_log_time())) {
+  if (!is_finished_ && !application_cursor_ && state_.fire_timers(subscriber_->get_log_time())) {
     subscriber_->pin_log_time();
   }
   FENCELINE_RETURN_IF_ERROR(application_.flush_effects());
-  if (const size_t byte_count = state_.get_outbox().get_byte_count();
-      byte_count > options_.max_unpublished_bytes) {
-    return make_error(ErrorCode::kBackPressure,
-                      "{} bytes of messages are unpublished at slot {}; check that the engine's "
-                      "client can submit, and raise max_unpublished_bytes above {}",
-                      byte_count, state_.get_last_slot(), options_.max_unpublished_bytes);
+  if (preview_cursor_ && !is_finished_ &&
+      state_.get_last_slot() + 1 >= preview_cursor_->position.next_slot) {
+    preview_cursor_.reset();
+  }
+  if (state_.get_outbox().get_byte_count() > options_.max_unpublished_bytes &&
+      !application_cursor_ && !is_finished_) {
+    FENCELINE_RETURN_IF_ERROR(start_preview());
   }
   if (publisher_) {
     FENCELINE_RETURN_IF_ERROR(publisher_->poll());
@@ -246,17 +264,55 @@ Result<> EngineCore::finish_round() {
   if (snapshot_write_ && store_->is_write_complete()) {
     finish_snapshot();
   }
-  if (store_ != nullptr && !snapshot_write_ && !is_finished_ &&
+  if (can_save_snapshot() && !snapshot_write_ && !is_finished_ &&
       host_.get_time() - last_snapshot_time_ >= options_.snapshot_period) {
     return start_snapshot(/*should_log_digest=*/false);
   }
   return {};
 }
 
+EngineCore::Cursor EngineCore::get_cursor() const {
+  return {subscriber_->get_position(), subscriber_->get_generation(), state_.get_publisher()};
+}
+
+Result<> EngineCore::move_to_cursor(const Cursor& cursor) {
+  state_.set_publisher(cursor.publisher);
+  const bool had_session = has_client() || (publisher_ && publisher_->is_opening_requested());
+  FENCELINE_RETURN_IF_ERROR(connect_stream(cursor.position, SubscriberSource::kMemoryNodes));
+  if (had_session && publisher_) {
+    publisher_->request_opening();
+  }
+  return {};
+}
+
+Result<> EngineCore::start_preview() {
+  options_.on_log(
+      fmt::format("pausing the application after slot {} until its {} bytes of messages are "
+                  "published, which is above max_unpublished_bytes",
+                  state_.get_last_slot(), state_.get_outbox().get_byte_count()));
+  application_cursor_ = get_cursor();
+  const std::optional<Cursor> cursor = std::exchange(preview_cursor_, std::nullopt);
+  return cursor ? move_to_cursor(*cursor) : Result<>();
+}
+
+Result<> EngineCore::end_preview() {
+  preview_cursor_ = get_cursor();
+  const std::optional<Cursor> cursor = std::exchange(application_cursor_, std::nullopt);
+  return cursor ? move_to_cursor(*cursor) : Result<>();
+}
+
 void EngineCore::handle_order(const DeliveredOrder& order) {
+  if (application_cursor_) {
+    result_ = state_.preview_order(order);
+    // The next message may be one that the application has yet to compute.
+    if (!result_ || state_.get_outbox().is_empty()) {
+      subscriber_->pause_delivery();
+    }
+    return;
+  }
   Result<> result = state_.apply_order(order);
   const uint64_t interval = options_.snapshot_slot_interval;
-  if (result && interval > 0 && order.slot % interval == 0 &&
+  if (result && can_save_snapshot() && interval > 0 && order.slot % interval == 0 &&
       (!snapshot_write_ || store_->is_write_complete())) {
     finish_snapshot();
     result = start_snapshot(/*should_log_digest=*/true);
@@ -270,7 +326,11 @@ void EngineCore::handle_order(const DeliveredOrder& order) {
 }
 
 void EngineCore::handle_session_event(const SessionEvent& event) {
-  state_.apply_session_event(event);
+  if (application_cursor_) {
+    state_.preview_session_event(event);
+  } else {
+    state_.apply_session_event(event);
+  }
   if (publisher_) {
     publisher_->record_session_event(event);
   }

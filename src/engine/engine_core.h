@@ -2,7 +2,11 @@
 // from which an EngineState follows the stream, saves new ones, and runs the Publisher.
 //
 // Invariant: the application loads a snapshot only after the cluster has confirmed its position. A
-// restore that abandons the position starts that search again. Thread: the host's.
+// restore that abandons the position starts that search again.
+//
+// Limit: only the log shows that a message is published. So with a full outbox the core leaves the
+// application at its position, previews the stream until the outbox is empty, and then returns. It
+// saves no snapshot until the application has passed the preview. Thread: the host's.
 #pragma once
 
 #include <deque>
@@ -47,6 +51,12 @@ class EngineCore {
   [[nodiscard]] Result<> start_following();
   [[nodiscard]] Result<> finish_round();
 
+  [[nodiscard]] Result<> start_preview();
+  [[nodiscard]] Result<> end_preview();
+  [[nodiscard]] bool can_save_snapshot() const {
+    return store_ != nullptr && !application_cursor_ && !preview_cursor_;
+  }
+
   void handle_order(const DeliveredOrder& order);
   void handle_session_event(const SessionEvent& event);
   void stop_delivery();
@@ -60,6 +70,14 @@ class EngineCore {
     uint64_t last_slot = 0;
     bool should_log_digest = false;
   };
+
+  struct Cursor {
+    StreamPosition position;
+    std::optional<uint64_t> generation;
+    PublisherRecord publisher;
+  };
+  [[nodiscard]] Cursor get_cursor() const;
+  [[nodiscard]] Result<> move_to_cursor(const Cursor& cursor);
 
   EngineHost& host_;
   SnapshotStore* store_;
@@ -81,6 +99,11 @@ class EngineCore {
   Snapshot candidate_;
   std::string candidate_name_;
   std::deque<std::string> older_names_;
+
+  // Set during a preview: where the application continues.
+  std::optional<Cursor> application_cursor_;
+  // Set after a preview, until the application has passed it: where it ended.
+  std::optional<Cursor> preview_cursor_;
 
   // When the stream last advanced, or kNoDeadline once its outage is logged.
   TimePoint progress_time_;

@@ -12,6 +12,7 @@ Result<> EngineState::load_snapshot(const Snapshot& snapshot) {
   FENCELINE_RETURN_IF_ERROR(application_.load_state(snapshot.state));
   const SnapshotHeader& header = snapshot.header;
   last_slot_ = snapshot.position.next_slot - 1;
+  previewed_slot_ = 0;
   trailing_event_count_ = header.trailing_event_count;
   timers_ = {};
   for (const Timer& timer : header.timers) {
@@ -62,12 +63,24 @@ Result<> EngineState::apply_order(const DeliveredOrder& order) {
 
 void EngineState::apply_session_event(const SessionEvent& event) {
   fire_timers(event.timestamp_ns);
-  if (event.client_id == options_.client_id) {
-    publisher_.is_session_open = event.kind == SessionEventKind::kOpened;
-  }
+  preview_session_event(event);
   ++trailing_event_count_;
   event_time_ns_ = event.timestamp_ns;
   application_.apply_session_event(event, *this);
+}
+
+Result<> EngineState::preview_order(const DeliveredOrder& order) {
+  if (order.client_id == options_.client_id && order.message) {
+    FENCELINE_RETURN_IF_ERROR(record_publication(order, *order.message));
+  }
+  previewed_slot_ = order.slot;
+  return {};
+}
+
+void EngineState::preview_session_event(const SessionEvent& event) {
+  if (event.client_id == options_.client_id) {
+    publisher_.is_session_open = event.kind == SessionEventKind::kOpened;
+  }
 }
 
 bool EngineState::fire_timers(int64_t time_ns) {
@@ -114,6 +127,11 @@ void EngineState::log_anomaly(uint64_t& count, std::string_view text) {
 
 Result<> EngineState::record_publication(const DeliveredOrder& order,
                                          const AddressedMessage& message) {
+  publisher_.last_order_number =
+      order.is_permanent_number ? std::optional(message.order_number) : std::nullopt;
+  if (order.slot <= previewed_slot_) {
+    return {};
+  }
   const uint64_t index = outbox_.get_published_count();
   if (!outbox_.is_empty() &&
       outbox_.get_message(index) == Message{message.recipient_id, message.payload}) {
@@ -131,8 +149,6 @@ Result<> EngineState::record_publication(const DeliveredOrder& order,
         "disagree\" in docs/guides/engine.md",
         order.slot, order.client_id, index + 1);
   }
-  publisher_.last_order_number =
-      order.is_permanent_number ? std::optional(message.order_number) : std::nullopt;
   return {};
 }
 

@@ -1,7 +1,8 @@
 // The part of an engine that is a function of the stream alone: the application, its timers and its
 // unpublished messages. Every copy has the same one at the same position.
 //
-// Invariant: the log holds a prefix of the application's messages, and the outbox the rest.
+// Invariant: the log holds a prefix of the application's messages, and the outbox the rest. After
+// preview_order, that prefix reaches beyond the applied events.
 // Thread: that of its owner.
 #pragma once
 
@@ -24,6 +25,12 @@ class EngineState final : private EngineOutput {
   // Fails if the publisher's client has published another message than the next one.
   [[nodiscard]] Result<> apply_order(const DeliveredOrder& order);
   void apply_session_event(const SessionEvent& event);
+  // These two take events that follow the applied ones, in order, and will be applied later. They
+  // change only the outbox, which must not be empty, and the PublisherRecord.
+  [[nodiscard]] Result<> preview_order(const DeliveredOrder& order);
+  void preview_session_event(const SessionEvent& event);
+  // The stream has moved to the position at which get_publisher returned `record`.
+  void set_publisher(const PublisherRecord& record) { publisher_ = record; }
   // No later event may precede `time_ns`. Returns whether a timer was due.
   bool fire_timers(int64_t time_ns);
 
@@ -45,6 +52,8 @@ class EngineState final : private EngineOutput {
   EngineApplication& application_;
   const EngineOptions& options_;
   uint64_t last_slot_ = 0;
+  // The messages up to this slot have left the outbox, although it may be above `last_slot_`.
+  uint64_t previewed_slot_ = 0;
   uint64_t trailing_event_count_ = 0;
   // Of the event that is being applied.
   int64_t event_time_ns_ = 0;

@@ -63,7 +63,7 @@ void Publisher::close_session() {
 }
 
 bool Publisher::needs_publisher() const {
-  return !state_.get_publisher().is_session_open || timer_.has_expired();
+  return is_opening_requested_ || !state_.get_publisher().is_session_open || timer_.has_expired();
 }
 
 void Publisher::start_catch_up(Phase phase) {
@@ -107,7 +107,8 @@ Result<> Publisher::check_client() {
 }
 
 Result<> Publisher::open_session() {
-  options_.on_log(state_.get_publisher().is_session_open
+  options_.on_log(std::exchange(is_opening_requested_, false) ? "opening this copy's session again"
+                  : state_.get_publisher().is_session_open
                       ? fmt::format("taking over: no message was published for {} ms",
                                     timer_.get_timeout() / std::chrono::milliseconds(1))
                       : "taking over: no copy has a session");

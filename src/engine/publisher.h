@@ -27,6 +27,10 @@ class Publisher {
   // Closes the session after the submitted messages, and opens no other.
   void close_session();
 
+  // This copy has dropped its own session, so the next opening awaits no timeout.
+  void request_opening() { is_opening_requested_ = true; }
+
+  [[nodiscard]] bool is_opening_requested() const { return is_opening_requested_; }
   [[nodiscard]] bool is_publishing() const { return phase_ == Phase::kPublishing; }
   [[nodiscard]] bool has_client() const { return client_ != nullptr; }
 
@@ -61,6 +65,7 @@ class Publisher {
   TimePoint next_opening_time_ = TimePoint::min();
   // When an unfinished opening is logged; kNoDeadline afterwards.
   TimePoint opening_log_time_ = kNoDeadline;
+  bool is_opening_requested_ = false;
   bool is_closing_ = false;
   // In kPublishing: the index in the outbox of the next message to submit.
   uint64_t next_index_ = 0;

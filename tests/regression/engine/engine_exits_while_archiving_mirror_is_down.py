@@ -9,9 +9,7 @@ import time
 from cluster_harness import SMALL, Cluster, wait_until
 from engine_support import read_engine_log, start_engine
 from gateway_support import fill_log, run_admin
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

@@ -7,11 +7,9 @@ import time
 from cluster_harness import Cluster, run_checked, wait_until
 from engine_support import read_engine_log, read_messages, start_engine
 from fenceline import Client
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT = 3000
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()
@@ -36,5 +34,4 @@ with Cluster() as cluster:
         message_count == ORDER_COUNT,
         f"expected {ORDER_COUNT} messages after the resumption; got {message_count}, and the exit"
         f" codes {exit_codes}",
-        is_within_ceiling="max_unpublished_bytes" in read_engine_log(cluster, "a"),
     )

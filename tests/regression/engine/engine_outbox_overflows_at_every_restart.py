@@ -8,12 +8,10 @@ import time
 from cluster_harness import Cluster, wait_until
 from engine_support import read_engine_log, read_messages, start_engine
 from fenceline import Client
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT = 12_000
 MAX_UNPUBLISHED_BYTES = 16 << 20
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()
@@ -43,5 +41,4 @@ with Cluster() as cluster:
         message_count == ORDER_COUNT and not exit_codes,
         f"expected {ORDER_COUNT} messages and no failure; got {message_count}, and the exit codes"
         f" {exit_codes}",
-        is_within_ceiling="max_unpublished_bytes" in read_engine_log(cluster, "a"),
     )

@@ -23,6 +23,10 @@ SimulationOptions make_options(uint64_t seed, uint32_t mirror_count) {
   return options;
 }
 
+bool has_paused_application(const EngineCopy& copy) {
+  return copy.get_log().find("pausing the application") != std::string::npos;
+}
+
 class EngineScenario : public testing::Test {
  protected:
   explicit EngineScenario(uint64_t seed = 1, uint32_t mirror_count = 0)
@@ -323,8 +327,46 @@ TEST_F(EngineScenario, UnpublishedMessagesAreLimited) {
   ASSERT_EQ(copies_[1].get_error(), "");
   copies_[0].crash();
   simulation_.get_network().isolate_group({&copies_[1].get_client_process()});
-  ASSERT_TRUE(simulation_.wait_until([&] { return !copies_[1].get_error().empty(); }));
-  EXPECT_THAT(copies_[1].get_error(), HasSubstr("max_unpublished_bytes"));
+  ASSERT_TRUE(simulation_.wait_until([&] { return has_paused_application(copies_[1]); }));
+  const EngineStatus status = copies_[1].get_status();
+  simulation_.run_for(3s);
+  EXPECT_EQ(copies_[1].get_status().unpublished_count, status.unpublished_count);
+  EXPECT_EQ(copies_[1].get_status().last_slot, status.last_slot);
+  expect_agreement();
+}
+
+TEST_F(EngineScenario, BacklogAboveTheLimitIsPublishedOnceAcrossCrashes) {
+  options_.max_unpublished_bytes = 2048;
+  start_two_copies();
+  std::ranges::for_each(copies_, &EngineCopy::crash);
+  simulation_.run_for(3s);
+  for (size_t index = 0; index < 8; ++index) {
+    copies_[index % 2].crash();
+    copies_[index % 2].start();
+    simulation_.run_for(index * 70ms);
+  }
+  expect_agreement();
+  EXPECT_TRUE(std::ranges::any_of(copies_, has_paused_application));
+}
+
+// The restore abandons messages that the copy has previewed, and no event that it has applied.
+TEST_F(EngineScenario, RestoreRepeatsMessagesThatOnlyAPreviewHasSeen) {
+  options_.max_unpublished_bytes = 2048;
+  start_two_copies();
+  EngineCopy& copy = copies_[1];
+  copies_[0].crash();
+  simulation_.get_network().isolate_group({&copy.get_client_process()});
+  ASSERT_TRUE(simulation_.wait_until([&] { return has_paused_application(copy); }));
+  simulation_.run_for(1s);
+  take_backup();
+  simulation_.get_network().heal();
+  ASSERT_TRUE(simulation_.run_until([&] { return copy.get_status().unpublished_count == 0; }));
+  copy.pause();
+  restore_backup();
+  copy.resume();
+  simulation_.run_for(3s);
+  expect_agreement();
+  EXPECT_THAT(copy.get_log(), HasSubstr("may lack messages that were published"));
 }
 
 TEST_F(EngineScenario, SubscriberResumesAtThePositionOfEachEvent) {
@@ -373,6 +415,10 @@ class RandomEngineScenario : public EngineScenario, public testing::WithParamInt
 TEST_P(RandomEngineScenario, CopiesAgreeAndPublishEachMessageOnce) {
   // The shorter timeouts are below a commit's latency, so most suspicions are wrong.
   options_.takeover_timeout = std::array{1ms, 20ms, 200ms}[GetParam() % 3];
+  // The later seeds also fill the outboxes.
+  if (GetParam() > 6) {
+    options_.max_unpublished_bytes = 4096;
+  }
   start_two_copies();
   add_copy();
   Network& network = simulation_.get_network();
@@ -400,7 +446,7 @@ TEST_P(RandomEngineScenario, CopiesAgreeAndPublishEachMessageOnce) {
   expect_agreement();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomEngineScenario, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomEngineScenario, testing::Range<uint64_t>(1, 13));
 
 }  // namespace
 }  // namespace fenceline::simulation
