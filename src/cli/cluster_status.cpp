@@ -203,6 +203,28 @@ bool is_standby_unknown_to_nodes(const ClusterStatus& status, const config::Clus
          std::ranges::count_if(status.nodes, has_stored_standby) < majority;
 }
 
+// The first slot of the standby's mirrors, if it is later than that of every memory node. A mirror
+// that is still catching up may yet skip history, so it counts only while none is current.
+std::optional<uint64_t> find_late_first_slot(const ClusterStatus& status,
+                                             const config::ClusterConfig& config, bool is_current) {
+  std::optional<uint64_t> mirror_slot;
+  for (const NodeStatus& mirror : status.mirrors) {
+    if (mirror.metrics && config.is_standby_mirror({mirror.node.index}) &&
+        (!is_current || mirror.get_state() == "current")) {
+      mirror_slot =
+          std::min(mirror_slot.value_or(UINT64_MAX), mirror.metrics->get_value("retention_slot"));
+    }
+  }
+  std::optional<uint64_t> node_slot;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.role == Role::kMemoryNode && node.is_committing()) {
+      node_slot = std::max(node_slot.value_or(0), node.metrics->get_value("retention_slot"));
+    }
+  }
+  return mirror_slot && node_slot && *mirror_slot > *node_slot ? std::optional(*mirror_slot + 1)
+                                                               : std::nullopt;
+}
+
 StandbyStatus summarize_standby(const ClusterStatus& status, const config::ClusterConfig& config) {
   const config::ClusterConfig site = config::get_standby_config(config);
   StandbyStatus summary{site.site};
@@ -229,7 +251,8 @@ StandbyStatus summarize_standby(const ClusterStatus& status, const config::Clust
     }
   }
   summary.is_unknown_to_nodes = is_standby_unknown_to_nodes(status, config);
-  summary.is_ready = !summary.is_unknown_to_nodes &&
+  summary.late_first_slot = find_late_first_slot(status, config, summary.is_current);
+  summary.is_ready = !summary.is_unknown_to_nodes && !summary.late_first_slot &&
                      2 * mirror_count >= config.list_standby_mirrors().size() &&
                      replica_count >= site.get_quorums().witness &&
                      memory_node_count >= site.get_quorums().memory_majority;

@@ -33,10 +33,13 @@ struct StandbyStatus {
   std::optional<Duration> lag;
   // One of its mirrors is current.
   bool is_current = false;
-  // Enough of its servers answer, and read the active format, to be promoted and to trade.
+  // Enough of its servers answer, and read the active format, to be promoted and to trade, and it
+  // holds the retained history.
   bool is_ready = false;
   // No majority of the active memory nodes has stored its mirrors, so it would fence nothing.
   bool is_unknown_to_nodes = false;
+  // The active site retains the slots before this one, and the standby's mirrors lack them.
+  std::optional<uint64_t> late_first_slot;
   // A node has entered a generation, which the cluster file does not show.
   bool is_promoted = false;
 };

@@ -303,8 +303,16 @@ std::string describe_standby(const StandbyStatus& standby) {
         "again\n",
         standby.site);
   }
+  const std::string late_start =
+      standby.late_first_slot
+          ? fmt::format(
+                "Its mirrors lack the retained slots before {}, so an unplanned promotion would "
+                "lose them. Lift the limit of the mirrors or their upstream, and start them with "
+                "empty data directories\n",
+                *standby.late_first_slot)
+          : "";
   return fmt::format(
-      "Standby site {}, {}, {}, {}\n{}", standby.site, standby.is_ready ? "ready" : "NOT READY",
+      "Standby site {}, {}, {}, {}\n{}{}", standby.site, standby.is_ready ? "ready" : "NOT READY",
       standby.is_current ? "current" : "BEHIND",
       standby.lag ? fmt::format("lag {:.3f} s", std::chrono::duration<double>(*standby.lag).count())
                   : "no mirror answers",
@@ -312,7 +320,8 @@ std::string describe_standby(const StandbyStatus& standby) {
           ? "The memory nodes have not stored the standby's mirrors, so a promotion would not "
             "fence this site. Run those mirrors with the current cluster.toml; if they do, repeat "
             "`fenceline admin add-mirror` for one of them, and copy that file again\n"
-          : "");
+          : "",
+      late_start);
 }
 
 std::string format_table(const config::ClusterConfig& config, const StatusReport& report) {

@@ -9,11 +9,9 @@ from cluster_harness import SMALL, Cluster, run_checked
 from promotion_support import SMALL_SITE
 from restore_helpers import commit_orders
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, finish
+from verdict import IS_CONTROL, finish
 
 MAX_WAIT_SECONDS = 5
-
-expect_failure()
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
