@@ -112,8 +112,8 @@ Result<ArchiveReader> ArchiveReader::open(ObjectStore& store, const config::Clus
                       histories->empty()
                           ? "holds no archive; name an archive, or a backup that succeeded"
                           : "is an unfinished backup, or its objects under generations/ are "
-                            "missing; name a backup that succeeded, or pass --generation 0 for an "
-                            "archive of that generation");
+                            "missing; name a backup that succeeded, or pass --generation with the "
+                            "highest number under history/ of an archive");
   }
   const uint64_t number =
       generation ? *generation

@@ -48,6 +48,7 @@ void OperatorLog::add_record(const OperatorRecord& record) {
                         },
                         [&](const config::SignedGeneration& generation) {
                           generations[generation.statement.number] = generation.statement;
+                          generation_signatures[generation.statement.number] = generation.signature;
                         },
                         [&](const SignedLossReport& report) {
                           reports[report.statement.generation] = report.statement;

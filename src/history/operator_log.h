@@ -42,6 +42,7 @@ struct OperatorLog {
   // Each by number.
   std::map<uint64_t, config::SignedRegistryChange> changes;
   std::map<uint64_t, config::Generation> generations;
+  std::map<uint64_t, crypto::Signature> generation_signatures;
   std::map<uint64_t, LossReport> reports;
   // The highest RetentionChange::number, or 0.
   uint32_t retention_number = 0;

@@ -86,6 +86,24 @@ struct RestorePlan {
   }
 };
 
+// A lifecycle rule can have expired the object of a generation, whose statement `log` also holds.
+Result<OpenArchive> open_input(const ArchiveOptions& options, const config::ClusterConfig& config,
+                               const OperatorLog& log) {
+  const auto statement = log.generations.find(options.generation.value_or(0));
+  const auto numbers = archive::open_object_store(options.location).and_then([](const auto& store) {
+    return archive::list_generations(*store);
+  });
+  FENCELINE_RETURN_IF_ERROR(numbers);
+  if (statement == log.generations.end() ||
+      std::ranges::binary_search(*numbers, statement->first)) {
+    return open_archive(options, config);
+  }
+  FENCELINE_RETURN_IF_ERROR(config::validate_membership(config, statement->second));
+  return open_archive_history(
+      options.location,
+      {config.id, {statement->second, log.generation_signatures.at(statement->first)}});
+}
+
 // The earliest generation of the archive whose history includes `batch_count` batches of this one.
 Result<config::SignedGeneration> select_generation(ArchiveReader& reader,
                                                    const config::ClusterConfig& config,
@@ -350,10 +368,10 @@ Result<std::optional<RestoreSummary>> restore_history(const RestoreOptions& opti
         options.input.location, server_directory, *config, options.id));
     return std::nullopt;
   }
-  Result<OpenArchive> input = open_archive(options.input, *config);
-  FENCELINE_RETURN_IF_ERROR(input);
   const Result<OperatorLog> log = load_operator_log(options.cluster_directory, *config);
   FENCELINE_RETURN_IF_ERROR(log);
+  Result<OpenArchive> input = open_input(options.input, *config, *log);
+  FENCELINE_RETURN_IF_ERROR(input);
   Result<RestorePlan> plan = plan_restore(input->reader, *config, *log, options);
   FENCELINE_RETURN_IF_ERROR(plan);
   FENCELINE_RETURN_IF_ERROR(fill_data_directory({options, *config, *log, input->reader}, *plan));

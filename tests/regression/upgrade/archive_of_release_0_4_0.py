@@ -84,6 +84,8 @@ with ReleaseCluster("0.4.0", "archive") as cluster:
     shutil.copytree(stage / "restored", get_data_directory(cluster, 0))
     accept_loss(450)
 
+    # As after a lifecycle rule. The statement of the generation then comes from operator-log.
+    shutil.rmtree(archive / "generations")
     for slot in (100, len(rows)):
         erase_all_nodes()
         for node_id in range(5):

@@ -267,7 +267,7 @@ TEST_F(ArchiveTest, GenerationZeroIsReadWithoutItsObjectOnlyIfItIsNamed) {
   const History history(150);
   ASSERT_TRUE(write_history(history));
   store.objects.erase(get_generation_name(0));
-  EXPECT_THAT(get_message(read_history()), HasSubstr("--generation 0"));
+  EXPECT_THAT(get_message(read_history()), HasSubstr("pass --generation"));
   EXPECT_EQ(read_history(0).value(), history.batches);
 }
 
