@@ -11,6 +11,7 @@ namespace {
 
 // See LearnerOptions::history_reserve_bytes.
 constexpr size_t kReserveBytesPerPoll = 16 * kKiB;
+constexpr Duration kCheckWarningDelay = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -48,7 +49,7 @@ TimePoint Learner::poll() {
   if (!is_paused_ && (state_ == State::kStarting || state_ == State::kSkipping)) {
     poll_checkpoint();
   }
-  if (state_ != State::kFollowing) {
+  if (state_ != State::kFollowing || !poll_history_check()) {
     return kNoDeadline;
   }
   if (checkpointer_ != nullptr) {
@@ -101,6 +102,48 @@ void Learner::poll_checkpoint() {
   }
 }
 
+bool Learner::poll_history_check() {
+  RemoteMemory& remote = memory_.get_remote();
+  if (!last_batch_ || (!check_ && !remote.has_active_majority())) {
+    is_check_due_ = last_batch_.has_value();
+    return true;
+  }
+  if (!is_check_due_) {
+    return true;
+  }
+  if (!check_) {
+    check_.emplace(HistoryCheck{HistoryReader(remote), remote.get_time() + kCheckWarningDelay});
+  }
+  const uint64_t number = last_batch_->number;
+  const std::optional<NextBatch> logged = memory_.get_decision().position.batch_count >= number
+                                              ? read_from_log(number - 1)
+                                              : std::nullopt;
+  const std::optional<ByteView> value =
+      logged ? logged->value : check_->reader.read_batch(number - 1, number);
+  if (value && BatchFingerprint::create(number, *value) != last_batch_) {
+    state_ = State::kFailed;
+    listener_.on_learner_error(
+        {ErrorCode::kCorrupt,
+         fmt::format("the memory nodes hold another batch {} than before, so they have started a "
+                     "second history from formatted data directories; stop them, move those "
+                     "directories away, and recover with `fenceline admin accept-loss`",
+                     number)});
+    return false;
+  }
+  if (value || check_->reader.is_out_of_retention()) {
+    is_check_due_ = false;
+    check_.reset();
+  } else if (remote.get_time() >= check_->warning_time) {
+    check_->warning_time = kNoDeadline;
+    remote.get_host().write_log(
+        wire::LogLevel::kWarning,
+        fmt::format("waiting for the memory nodes to show batch {}, which they had decided; they "
+                    "never will if all of them were formatted again",
+                    number));
+  }
+  return !is_check_due_;
+}
+
 bool Learner::deliver_batches() {
   size_t delivered_bytes = 0;
   while (!is_paused_ && get_lag_batches() > 0 && delivered_count_ < options_.max_batch_count) {
@@ -108,7 +151,7 @@ bool Learner::deliver_batches() {
       return false;
     }
     // Near a trim both sources are tried, since either may be on a node that has hung.
-    std::optional<NextBatch> next = read_from_log();
+    std::optional<NextBatch> next = read_from_log(delivered_count_);
     if (!next && !log_reader_.take_streaming_flag()) {
       next = read_from_history();
     }
@@ -125,20 +168,20 @@ bool Learner::deliver_batches() {
   return true;
 }
 
-std::optional<Learner::NextBatch> Learner::read_from_log() {
+std::optional<Learner::NextBatch> Learner::read_from_log(uint64_t batch_count) {
   const Decision& decision = memory_.get_decision();
   const std::span<const NodeView> nodes = memory_.get_remote().get_views();
   // Follows the anchors back to the epoch that holds the next batch.
   const memory::LogPrefix* prefix = &decision.position.prefix;
   const LogView* log = find_log(nodes, *prefix);
-  while (log != nullptr && log->certificate.opening.anchor_batch_count > delivered_count_) {
+  while (log != nullptr && log->certificate.opening.anchor_batch_count > batch_count) {
     prefix = &log->certificate.opening.anchor;
     log = prefix->epoch < log->copy.get_epoch() ? find_log(nodes, *prefix) : nullptr;
   }
   if (log == nullptr) {
     return std::nullopt;
   }
-  const uint64_t length = log->certificate.opening.get_length(delivered_count_ + 1);
+  const uint64_t length = log->certificate.opening.get_length(batch_count + 1);
   const auto value = log_reader_.read_register(*prefix, length - 1);
   if (!value) {
     return std::nullopt;
@@ -178,6 +221,12 @@ bool Learner::is_far_behind() const {
 
 void Learner::deliver_batch(const NextBatch& next) {
   FENCELINE_CHECK(delivered_count_ < memory_.get_decision().position.batch_count);
+  // A replica takes part in the log that it reads.
+  if (const config::Generation* generation = memory_.get_remote().find_generation();
+      checkpointer_ == nullptr && generation != nullptr && generation->number == 0) {
+    const auto fingerprint = BatchFingerprint::create(delivered_count_ + 1, next.value);
+    last_batch_ = fingerprint ? fingerprint : last_batch_;
+  }
   listener_.on_batch(decode_decided_batch(++delivered_count_, next.value, term_, next.path,
                                           next.buffered_batches));
   if (checkpointer_ != nullptr) {
@@ -186,6 +235,8 @@ void Learner::deliver_batch(const NextBatch& next) {
 }
 
 void Learner::fail_out_of_retention() {
+  last_batch_.reset();
+  is_check_due_ = false;
   const bool is_starting = std::exchange(state_, State::kFailed) == State::kStarting;
   listener_.on_learner_error(
       make_retention_error(options_, is_starting ? std::nullopt : std::optional(delivered_count_)));

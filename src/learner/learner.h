@@ -3,10 +3,12 @@
 // share one MemoryClient.
 //
 // Invariant: a batch is delivered only if it is in the history at a decided prefix. A batch that an
-// opening copied has one number in all of its epochs, and is delivered once.
+// opening copied has one number in all of its epochs, and is delivered once. In generation 0, a
+// learner that was without a memory majority reads its last batch again before it continues.
 // Thread: the core thread.
 #pragma once
 
+#include "learner/batch_fingerprint.h"
 #include "learner/checkpointer.h"
 #include "learner/history_reader.h"
 #include "learner/log_listener.h"
@@ -60,6 +62,14 @@ class Learner {
     state_ = State::kFollowing;
     delivered_count_ = batch_count;
   }
+  // Delivers nothing until the nodes have shown `last_batch`, which the listener has from an
+  // earlier process. The listener gets kCorrupt if they hold another batch there.
+  void require_batch(const BatchFingerprint& last_batch) {
+    last_batch_ = last_batch;
+    is_check_due_ = true;
+  }
+  // False while the nodes may hold another history than the delivered one.
+  [[nodiscard]] bool is_history_checked() const { return !is_check_due_; }
   void set_may_skip_ahead(bool may_skip_ahead) { options_.may_skip_ahead = may_skip_ahead; }
 
   // Starts a fresh read at the next poll and returns its identifier, which ascends from 1.
@@ -87,10 +97,19 @@ class Learner {
     const RegisterQueue* buffered_batches = nullptr;
   };
 
+  struct HistoryCheck {
+    // The buffer of `history_reader_` can be from the earlier nodes.
+    HistoryReader reader;
+    TimePoint warning_time;
+  };
+
   void poll_checkpoint();
   // Returns false if the poll's budget ran out.
   bool deliver_batches();
-  [[nodiscard]] std::optional<NextBatch> read_from_log();
+  // Returns false while delivery must wait.
+  [[nodiscard]] bool poll_history_check();
+  // The batch that follows `batch_count` others.
+  [[nodiscard]] std::optional<NextBatch> read_from_log(uint64_t batch_count);
   [[nodiscard]] std::optional<NextBatch> read_from_history();
   [[nodiscard]] bool is_far_behind() const;
   void deliver_batch(const NextBatch& next);
@@ -108,6 +127,9 @@ class Learner {
   bool is_paused_ = false;
   uint64_t delivered_count_ = 0;
   uint64_t term_ = 0;
+  std::optional<BatchFingerprint> last_batch_;
+  bool is_check_due_ = false;
+  std::optional<HistoryCheck> check_;
 
   uint64_t history_batch_count_ = 0;
   uint64_t restore_count_ = 0;

@@ -30,6 +30,9 @@ class LogSource {
   virtual TimePoint poll() = 0;
   virtual void set_paused(bool is_paused) = 0;
   virtual void resume_at(uint64_t batch_count) = 0;
+  // A mirror as the source has made that check itself.
+  virtual void require_batch(const BatchFingerprint& /*last_batch*/) {}
+  [[nodiscard]] virtual bool is_history_checked() const { return true; }
   [[nodiscard]] virtual uint64_t start_barrier() = 0;
   [[nodiscard]] virtual bool has_passed_barrier(uint64_t barrier) const = 0;
   [[nodiscard]] virtual bool is_following() const = 0;

@@ -29,6 +29,10 @@ class MemorySource final : public LogSource {
   TimePoint poll() override;
   void set_paused(bool is_paused) override { learner_.set_paused(is_paused); }
   void resume_at(uint64_t batch_count) override { learner_.resume_at(batch_count); }
+  void require_batch(const BatchFingerprint& last_batch) override {
+    learner_.require_batch(last_batch);
+  }
+  [[nodiscard]] bool is_history_checked() const override { return learner_.is_history_checked(); }
   [[nodiscard]] uint64_t start_barrier() override { return learner_.start_barrier(); }
   [[nodiscard]] bool has_passed_barrier(uint64_t barrier) const override {
     return learner_.has_passed_barrier(barrier);

@@ -62,7 +62,16 @@ Result<ArchiveReader> ArchiveReads::open_reader(TaskState& state) {
     FENCELINE_RETURN_IF_ERROR(
         archive::check_store_cluster(*state.objects, state.generation.cluster_id));
     Result<ArchiveReader> reader = ArchiveReader::open_history(*state.objects, state.generation);
-    if (reader && state.checked_junction != state.junction) {
+    FENCELINE_RETURN_IF_ERROR(reader);
+    // The archiver writes segments before it notices another volume, but no checkpoint.
+    const uint64_t batch_count = reader->get_last_checkpoint().batch_count;
+    if (batch_count < state.junction.batch_count) {
+      return make_error(ErrorCode::kUnavailable,
+                        "{} ends after {} batches, before the mirror's own history, so it cannot "
+                        "be compared with that; check that the right volume is mounted",
+                        state.objects->get_location(), batch_count);
+    }
+    if (state.checked_junction != state.junction) {
       FENCELINE_RETURN_IF_ERROR(check_junction(*reader, state.junction));
       state.checked_junction = state.junction;
     }

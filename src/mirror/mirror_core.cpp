@@ -175,7 +175,7 @@ TimePoint MirrorCore::poll() {
   follow_generation();
   const bool was_backlogged = store_->is_backlogged();
   source_->set_paused(state_ != State::kFollowing || was_backlogged);
-  if (state_ != State::kConnecting) {
+  if (state_ != State::kConnecting && source_->is_history_checked()) {
     copy_checkpoints();
     apply_retention();
   }
@@ -289,6 +289,9 @@ void MirrorCore::follow_generation() {
   }
   state_ = State::kFollowing;
   source_->resume_at(store_->get_batch_count());
+  if (const std::optional<learner::BatchFingerprint>& last_batch = store_->get_last_batch()) {
+    source_->require_batch(*last_batch);
+  }
 }
 
 void MirrorCore::copy_checkpoints() {
@@ -393,7 +396,7 @@ void MirrorCore::update_freshness() {
   }
   freshness_ = {};
   const std::optional<TimePoint> confirmation_time = source_->poll_confirmation_time();
-  if (state_ != State::kConnecting && confirmation_time &&
+  if (state_ != State::kConnecting && state_ != State::kDiverged && confirmation_time &&
       now - *confirmation_time < kMaxConfirmationAge) {
     fence_.record_majority(
         config::get_generation_membership(store_->get_generation().statement.number),
@@ -415,6 +418,13 @@ void MirrorCore::on_batch(const learner::DecidedBatch& batch) {
 }
 
 void MirrorCore::on_learner_error(const Error& error) {
+  if (error.code == ErrorCode::kCorrupt) {
+    state_ = State::kDiverged;
+    host_.write_log(
+        wire::LogLevel::kError,
+        fmt::format("the mirror keeps its history, and serves no consumer: {}", error.message));
+    return;
+  }
   FENCELINE_CHECK(error.code == ErrorCode::kOutOfRetention ||
                   error.code == ErrorCode::kUnavailable);
   state_ = State::kSkipping;

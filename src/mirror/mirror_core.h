@@ -63,6 +63,9 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
     kFollowing,
     // The source has removed the next batch, so the history continues at its next checkpoint.
     kSkipping,
+    // The source holds another history in the store's generation. Only the operator reads the
+    // store.
+    kDiverged,
   };
 
   // The mirror's own barriers, one at a time, which measure its lag.

@@ -277,6 +277,9 @@ Result<> MirrorStore::load_state() {
     } else if (stored.position >= snapshot_position ||
                std::holds_alternative<memory::ControlState>(*record)) {
       apply_record(*record, stored.position);
+    } else if (const auto* batch = std::get_if<memory::RegisterRecord>(&*record);
+               batch != nullptr && batch->index < get_written_count()) {
+      record_last_batch(*batch, stored.position);
     }
   }));
   cache_.restart_at(get_written_count());
@@ -342,6 +345,16 @@ void MirrorStore::apply_batch(const memory::RegisterRecord& record, storage::Pos
   }
   ++tail_.back().batches.end;
   tail_.back().location.span.extend_to(position);
+  record_last_batch(record, position);
+}
+
+void MirrorStore::record_last_batch(const memory::RegisterRecord& record,
+                                    storage::Position position) {
+  if (const auto fingerprint = learner::BatchFingerprint::create(record.index + 1, record.value);
+      fingerprint && generation_.statement.number == 0) {
+    last_batch_ = fingerprint;
+    last_batch_position_ = position;
+  }
 }
 
 void MirrorStore::apply_checkpoint(const memory::TrimRecord& record, storage::Position position) {
@@ -376,6 +389,8 @@ void MirrorStore::apply_generation(const config::SignedGeneration& generation) {
   const uint64_t shared_count =
       generation.statement.get_shared_prefix(generation_.statement.number).batch_count;
   generation_ = generation;
+  last_batch_.reset();
+  last_batch_position_ = UINT64_MAX;
   std::vector<Interval> intervals = history_.get_intervals();
   if (const size_t kept_count = history_.find_interval(shared_count);
       kept_count < intervals.size()) {
@@ -416,7 +431,8 @@ void MirrorStore::save_snapshot() {
                                 tail_,
                                 fence_};
   std::vector<memory::RecordSpan> spans = history_.list_spans();
-  const storage::Position replay_position = watermark_position_.value_or(snapshot.position);
+  const storage::Position replay_position =
+      std::min({snapshot.position, watermark_position_, last_batch_position_});
   spans.push_back({replay_position, replay_position});
   if (!tail_.empty()) {
     spans.push_back(tail_.front().location.span);

@@ -8,6 +8,7 @@
 // Thread: the mirror's. Views in a callback's argument are valid only during the call.
 #pragma once
 
+#include "learner/batch_fingerprint.h"
 #include "learner/register_queue.h"
 #include "memory/protocol/history_summary.h"
 #include "memory/record_reader.h"
@@ -40,6 +41,10 @@ class MirrorStore {
   [[nodiscard]] memory::HistorySummary summarize_history() const;
   [[nodiscard]] bool has_disk_fault() const {
     return store_.get_fault() != storage::DiskFault::kNone;
+  }
+  // Of the last written batch that has one. Absent after generation 0.
+  [[nodiscard]] const std::optional<learner::BatchFingerprint>& get_last_batch() const {
+    return last_batch_;
   }
   [[nodiscard]] bool is_cached(uint64_t batch) const { return cache_.contains(batch); }
   // Reads at least one batch from `first_batch`, which must be below get_batch_count(), and stops
@@ -114,6 +119,7 @@ class MirrorStore {
   void write_batches();
   void apply_record(const memory::NodeRecord& record, storage::Position position);
   void apply_batch(const memory::RegisterRecord& record, storage::Position position);
+  void record_last_batch(const memory::RegisterRecord& record, storage::Position position);
   void apply_checkpoint(const memory::TrimRecord& record, storage::Position position);
   void apply_generation(const config::SignedGeneration& generation);
   // Wraps the callback of a disk read.
@@ -136,8 +142,10 @@ class MirrorStore {
   uint64_t saved_history_version_ = 0;
   std::optional<PendingSnapshot> pending_snapshot_;
   std::optional<memory::ArchiveHold> archive_watermark_;
-  // Of the last record of it, which each snapshot renews. A replay starts no later.
-  std::optional<storage::Position> watermark_position_;
+  std::optional<learner::BatchFingerprint> last_batch_;
+  // The records of those two, which a snapshot does not reflect. A replay starts no later.
+  storage::Position watermark_position_ = UINT64_MAX;
+  storage::Position last_batch_position_ = UINT64_MAX;
   uint32_t fence_ = 0;
   // Of the first snapshot that holds `fence_`.
   storage::MetadataVersion fence_version_ = 0;

@@ -313,7 +313,9 @@ TEST_F(ArchiveScenario, SubscriberGetsNothingFromTheArchiveOfAClonedCluster) {
   ASSERT_EQ(clone.get_config().id, simulation_.get_config().id);
   ASSERT_TRUE(clone.wait_until_ready());
   clone.start_load({.mean_interval = 5ms});
-  clone.run_for(4s);
+  clone.run_for(1s);
+  const auto short_objects = clone.get_archive().objects;
+  clone.run_for(3s);
 
   enable_retention();
   trade_for(3s);
@@ -321,8 +323,13 @@ TEST_F(ArchiveScenario, SubscriberGetsNothingFromTheArchiveOfAClonedCluster) {
   ASSERT_GT(get_mirror().get_metric("retention_slot"), 100);
   ASSERT_GT(clone.get_mirror(0).get_metric("archive_batches"),
             get_mirror().get_metric("delivered_batches"));
-  auto objects = std::exchange(simulation_.get_archive().objects, clone.get_archive().objects);
+  // The first of its archives ends before the mirror's history starts.
+  const archive::MemoryObjectStore& store = simulation_.get_archive();
+  auto objects = std::exchange(simulation_.get_archive().objects, short_objects);
+  ASSERT_FALSE(store.list_names("batches").empty());
   SubscriberProcess& subscriber = simulation_.add_subscriber(1, MirrorId{0});
+  simulation_.run_for(2s);
+  simulation_.get_archive().objects = clone.get_archive().objects;
   simulation_.run_for(3s);
   EXPECT_EQ(subscriber.get_next_slot(), 1U);
   simulation_.get_archive().objects = std::move(objects);

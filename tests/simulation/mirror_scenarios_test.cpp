@@ -257,6 +257,30 @@ TEST_F(MirrorScenario, MirrorContinuesAtTheOldestCheckpointAfterRetentionHasPass
   EXPECT_THAT(simulation_.get_history().get_violations(), IsEmpty());
 }
 
+TEST_F(MirrorScenario, NewMirrorWaitsUntilANodeHasCopiedItsOldestHistory) {
+  std::ranges::for_each(simulation_.get_mirrors(), &Process::crash);
+  set_retention(kMiB);
+  trade_for(4s, {.max_payload_bytes = kKiB});
+  MemoryProcess& survivor = simulation_.get_memory_node(0);
+  const uint64_t expired_slot = survivor.get_metric("retention_slot");
+  ASSERT_GT(expired_slot, 0);
+  for (uint32_t index = 1; index < 5; ++index) {
+    simulation_.get_memory_node(index).restart_empty();
+  }
+  simulation_.get_network().cut_both_ways({&survivor}, simulation_.get_memory_nodes({1, 2, 3, 4}));
+  LossOperator loss_operator(simulation_);
+  ASSERT_TRUE(loss_operator.accept_loss().value().has_value());
+  survivor.crash();
+  get_mirror(0).restart_empty();
+  simulation_.run_for(3s);
+  ASSERT_GT(simulation_.get_memory_node(1).get_metric("history_gaps"), 0);
+  EXPECT_EQ(get_mirror(0).get_metric("delivered_batches"), 0);
+
+  simulation_.heal();
+  wait_for_current_mirrors();
+  EXPECT_GT(get_mirror(0).get_metric("history_bytes"), 768 * kKiB);
+}
+
 TEST_F(MirrorScenario, DownstreamMirrorRemovesOnlyWhatTheClustersRuleHasExpired) {
   get_mirror(1).crash();
   simulation_.get_config().mirrors.at({0}).retention_max_bytes = 128 * kKiB;

@@ -177,7 +177,7 @@ const Release& Process::get_release() const {
 FormatLevel Process::get_newest_link_format() const { return get_release().newest_format; }
 
 FormatLevel Process::get_link_format(wire::LinkId link) const {
-  const Socket* socket = release_ != nullptr ? find_socket(link) : nullptr;
+  const Socket* socket = find_socket(link);
   return socket != nullptr ? socket->format : wire::kCurrentFormat;
 }
 

@@ -7,11 +7,9 @@ from archive_helpers import parse_rows
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, finish
+from verdict import IS_CONTROL, finish
 
 MIRROR_ID = 5
-
-expect_failure()
 
 
 def count_archived_orders() -> int:
