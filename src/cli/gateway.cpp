@@ -22,8 +22,14 @@ void handle_signal(int signal_number) {
 }
 
 // The destruction of a Gateway waits for the disk of its index, which can hang.
-void exit_after_timeout(const std::future<void>& destruction, node::NodeLog& log) {
-  if (destruction.wait_for(std::chrono::seconds(5)) == std::future_status::timeout) {
+void exit_after_timeout(const std::future<void>& destruction,
+                        const std::atomic<TimePoint>& deadline, node::NodeLog& log) {
+  std::future_status status = std::future_status::timeout;
+  while (status == std::future_status::timeout &&
+         std::chrono::steady_clock::now() < deadline.load()) {
+    status = destruction.wait_until(deadline.load());
+  }
+  if (status == std::future_status::timeout) {
     log.write(wire::LogLevel::kWarning,
               "exiting within 1 s; the next start repeats an incomplete update of the index");
   }
@@ -52,8 +58,10 @@ Result<> run_gateway(const gateway::GatewayOptions& options) {
     }
   }
   std::promise<void> destruction;
-  const std::jthread watchdog(exit_after_timeout, destruction.get_future(), std::ref(log));
-  (*gateway)->shut_down();
+  std::atomic<TimePoint> deadline = std::chrono::steady_clock::now() + gateway::kShutdownTimeout;
+  const std::jthread watchdog(exit_after_timeout, destruction.get_future(), std::cref(deadline),
+                              std::ref(log));
+  (*gateway)->shut_down(deadline);
   gateway->reset();
   destruction.set_value();
   return {};

@@ -99,12 +99,20 @@ void AnswerSession::read_history() {
 }
 
 void AnswerSession::prepend_history(const Result<std::vector<OrderRange>>& ranges) {
+  // Only the index can read the orders that precede a replacement of the account's key.
+  const bool needs_other_key = !ranges && ranges.error().code == ErrorCode::kUnauthorized;
   if (ranges) {
     replay_state_ = ReplayState::kComplete;
     unanswered_ranges_.insert(unanswered_ranges_.begin(), ranges->begin(), ranges->end());
     context_.schedule_update();
-  } else if (can_read_index_ && ranges.error().code == ErrorCode::kOutOfRetention) {
+  } else if (can_read_index_ &&
+             (needs_other_key || ranges.error().code == ErrorCode::kOutOfRetention)) {
     read_index();
+  } else if (needs_other_key && !is_closed()) {
+    replay_state_ = ReplayState::kFailed;
+    set_public_error({ErrorCode::kOutOfRetention,
+                      "this gateway cannot read the orders that precede the replacement of this "
+                      "account's key; use another gateway, or request a later sequence number"});
   } else {
     replay_state_ = ReplayState::kFailed;
     set_error(ranges.error());

@@ -37,6 +37,13 @@ class BacklogTimer {
     return false;
   }
 
+  // Call it instead while the cluster commits nothing.
+  void record_pause(TimePoint now) {
+    if (now - kMaxGap <= last_full_time_) {
+      start_time_ += now - std::exchange(last_full_time_, now);
+    }
+  }
+
   // The member has shown in another way that it is live.
   void reset() { last_full_time_ = TimePoint::min(); }
 

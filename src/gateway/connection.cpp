@@ -18,10 +18,15 @@ using enum SessionCloseCause;
 constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(950) - 2 * kTickInterval;
 // With tolerated faults, no session takes longer to open.
 constexpr std::chrono::seconds kOpeningTimeout(5);
+// A login that takes longer, as for an index that lags, no longer keeps others in the queue.
+constexpr std::chrono::seconds kMaxCountedOpeningTime(2);
 // How long after a logout or a shutdown the orders that preceded it can still be sent.
 constexpr std::chrono::seconds kDrainTimeout(1);
-// Leaves time to send the cause before the gateway exits.
-constexpr std::chrono::seconds kShutdownWaitTimeout(3);
+// After this time without a commit, the cluster counts as the cause of a backlog.
+constexpr std::chrono::seconds kMaxCommitInterval(2);
+// A member whose orders commit quickly needs no more read-ahead, which would only lengthen its
+// queue.
+constexpr std::chrono::seconds kReadAheadDelay(2);
 // With a full input, the only sign of life is the member's receive window, which opens in large
 // steps.
 constexpr std::chrono::milliseconds kMinWindowTimeout(30'000);
@@ -54,8 +59,15 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
       pending_login_(socket.pending_login),
       account_counters_(std::move(socket.account_counters)),
       deadline_(Clock::now() + kOpeningTimeout) {
+  if (port_ == PortKind::kOrder) {
+    opening_count_deadline_ = Clock::now() + kMaxCountedOpeningTime;
+    ++worker_.opening_count;
+  }
   if (!request_.session_name.empty() && !context_.requested_generation) {
     reject_login(kProtocolError, "request session names from Login Accepted only, or a blank one");
+  } else if (socket.is_peer_unconfirmed) {
+    reject_login(kDisconnected,
+                 "the login was delayed, and its connection is silent; log in again");
   }
   // A consumer that saves no session name must not continue in another history. Only its own orders
   // extend StreamKind::kAnswers, so there the number in Login Accepted shows a loss.
@@ -81,8 +93,13 @@ bool Connection::process_events(TimePoint now) {
   if (session_) {
     session_->update_state();
   }
+  continue_shutdown(now);
   if (state_ == State::kOpening) {
     continue_opening(now);
+  }
+  if (opening_count_deadline_ && (state_ != State::kOpening || now >= *opening_count_deadline_)) {
+    opening_count_deadline_.reset();
+    --worker_.opening_count;
   }
   if (state_ == State::kOpen || state_ == State::kDraining) {
     session_->produce_messages();
@@ -105,20 +122,39 @@ bool Connection::process_events(TimePoint now) {
   }
   if (session_ && session_->is_closed()) {
     session_.reset();
+    continue_shutdown(now);
   }
   return socket_.continue_closing(now) || session_;
 }
 
 void Connection::shut_down() {
+  shutdown_state_ = ShutdownState::kQueued;
+  continue_shutdown(Clock::now());
+}
+
+void Connection::continue_shutdown(TimePoint now) {
+  if (shutdown_state_ == ShutdownState::kHandingOver && (!session_ || session_->is_closed())) {
+    shutdown_state_ = ShutdownState::kDone;
+    worker_.handover_window.finish_handover(now);
+    ++worker_.counters.handovers;
+  }
+  if (shutdown_state_ != ShutdownState::kQueued) {
+    return;
+  }
+  const bool has_open_session = state_ != State::kOpening && session_ && !session_->is_closed();
+  if (has_open_session && !worker_.handover_window.try_start_handover(now)) {
+    return;
+  }
+  shutdown_state_ = has_open_session ? ShutdownState::kHandingOver : ShutdownState::kDone;
   stop_taking_orders(kGatewayShutdown, "the gateway is shutting down");
-  should_drop_unsent_orders_ = true;
-  shutdown_deadline_ = Clock::now() + kShutdownWaitTimeout;
+  shutdown_deadline_ = now + HandoverWindow::kTimeout;
   if (session_) {
     session_->expedite_replay();
   }
 }
 
 void Connection::stop_taking_orders(SessionCloseCause cause, std::string_view text) {
+  should_drop_unsent_orders_ = true;
   if (state_ == State::kOpening) {
     reject_login(cause, text);
   } else if (state_ == State::kOpen) {
@@ -130,6 +166,9 @@ void Connection::validate_login(const Logins& logins) {
   const Login* login = find_login(logins, port_, request_.username);
   if (login == nullptr || *login != context_.login) {
     stop_taking_orders(kLoginRemoved, "the operator has changed or removed this login");
+    if (session_) {
+      session_->abandon_replay();
+    }
   }
 }
 
@@ -247,12 +286,11 @@ void Connection::continue_draining(TimePoint now) {
       (now >= deadline_ && (should_drop_unsent_orders_ || !session_->has_pending_orders()))) {
     session_->begin_close(close_cause_.value_or(kGatewayError));
   }
-  const bool has_shutdown_expired = now >= shutdown_deadline_;
   // A member that learned of the shutdown before the log has would supersede its own session.
-  const bool is_handing_over =
-      close_cause_ == kGatewayShutdown && !session_->is_closed() && !has_shutdown_expired;
+  const bool is_handing_over = close_cause_ == kGatewayShutdown && !session_->is_closed() &&
+                               !worker_.handover_window.has_expired(now);
   const bool has_replay_expired =
-      has_shutdown_expired && session_->is_closed() && session_->is_reading_history();
+      now >= shutdown_deadline_ && session_->is_closed() && session_->is_reading_history();
   if (is_handing_over || (!is_drained && !has_replay_expired)) {
     return;
   }
@@ -315,7 +353,27 @@ void Connection::check_peer(TimePoint now) {
              (is_cut_off || socket_.is_silent_since(now - timeout))) {
     close_silent_member(fmt::format("no packet arrived within the heartbeat timeout of {} ms",
                                     (is_cut_off ? request_.heartbeat_timeout : timeout).count()));
-  } else if (has_backlog_expired(now, timeout)) {
+  } else if (socket_.has_output()) {
+    // The member's receive window then shows whether it is live.
+    backlog_timer_.reset();
+  } else if (state_ == State::kOpen && socket_.is_input_full()) {
+    check_backlog(now, timeout);
+  }
+}
+
+void Connection::check_backlog(TimePoint now, std::chrono::milliseconds timeout) {
+  const auto count_received_bytes = [this] { return socket_.count_received_bytes(); };
+  // Whatever a member has sent before it hung fits this, and its silence then shows.
+  if (read_ahead_timer_.record_full_input(now, kReadAheadDelay, count_received_bytes)) {
+    read_ahead_timer_.reset();
+    if (session_->extend_read_ahead(socket_.count_unconsumed_bytes() +
+                                    BacklogTimer::kMaxSendBufferBytes)) {
+      return backlog_timer_.reset();
+    }
+  }
+  if (!is_cluster_committing(now)) {
+    backlog_timer_.record_pause(now);
+  } else if (backlog_timer_.record_full_input(now, timeout, count_received_bytes)) {
     close_silent_member(
         fmt::format("waiting orders have hidden all heartbeats for {} ms; keep fewer orders "
                     "unanswered, and stay within the account's rate limit",
@@ -323,15 +381,14 @@ void Connection::check_peer(TimePoint now) {
   }
 }
 
-bool Connection::has_backlog_expired(TimePoint now, Duration timeout) {
-  // The member's receive window then shows whether it is live.
-  if (socket_.has_output()) {
-    backlog_timer_.reset();
-    return false;
+bool Connection::is_cluster_committing(TimePoint now) {
+  if (const uint64_t count = session_->get_committed_count();
+      std::exchange(committed_count_, count) != count) {
+    commit_time_ = now;
   }
-  return state_ == State::kOpen && socket_.is_input_full() &&
-         backlog_timer_.record_full_input(now, timeout,
-                                          [this] { return socket_.count_received_bytes(); });
+  const TimePoint batch_time =
+      context_.index != nullptr ? context_.index->get_last_batch_time() : TimePoint::min();
+  return now - kMaxCommitInterval < std::max(commit_time_, batch_time);
 }
 
 void Connection::close_silent_member(std::string_view text) {

@@ -12,6 +12,7 @@
 #include "gateway/account_metrics.h"
 #include "gateway/backlog_timer.h"
 #include "gateway/counters.h"
+#include "gateway/handover_window.h"
 #include "gateway/log.h"
 #include "gateway/pending_logins.h"
 #include "gateway/session.h"
@@ -39,6 +40,9 @@ struct WorkerContext {
   Poller& poller;
   LatencyMonitor latency_monitor{service.write_log};
   PendingLogins pending_logins;
+  HandoverWindow handover_window;
+  // The logins that have recently left the queue and have no answer yet.
+  size_t opening_count = 0;
   Counters counters;
 };
 
@@ -53,6 +57,8 @@ struct AuthenticatedSocket {
   std::shared_ptr<AccountCounters> account_counters;
   // Set by the Worker for PortKind::kOrder.
   std::optional<PendingLogins::Entry> pending_login;
+  // The login has waited, and the member's TCP has not answered a PeerProbe since.
+  bool is_peer_unconfirmed = false;
 };
 
 class Connection {
@@ -80,6 +86,9 @@ class Connection {
     kClosing,
   };
 
+  enum class ShutdownState { kNone, kQueued, kHandingOver, kDone };
+
+  void continue_shutdown(TimePoint now);
   // Runs inside the poll, so that the orders leave at its end, ahead of the round's answers.
   void handle_socket_event();
   void continue_opening(TimePoint now);
@@ -95,7 +104,9 @@ class Connection {
   void continue_draining(TimePoint now);
   void discard_input();
   void check_peer(TimePoint now);
-  [[nodiscard]] bool has_backlog_expired(TimePoint now, Duration timeout);
+  // For a member whose waiting orders keep the gateway from reading.
+  void check_backlog(TimePoint now, std::chrono::milliseconds timeout);
+  [[nodiscard]] bool is_cluster_committing(TimePoint now);
   void close_silent_member(std::string_view text);
   void record_close_cause(SessionCloseCause cause);
   void write_log(LogLevel level, std::string_view message) const;
@@ -111,13 +122,20 @@ class Connection {
   // Null on the feed port.
   std::shared_ptr<AccountCounters> account_counters_;
   std::unique_ptr<Session> session_;
+  BacklogTimer read_ahead_timer_;
   BacklogTimer backlog_timer_;
+  // When is_cluster_committing last saw that count of the session's orders rise.
+  uint64_t committed_count_ = 0;
+  TimePoint commit_time_;
   State state_ = State::kOpening;
+  // Until then, a connection in kOpening is part of WorkerContext::opening_count.
+  std::optional<TimePoint> opening_count_deadline_;
+  ShutdownState shutdown_state_ = ShutdownState::kNone;
   // Ends kOpening, and the time in which kDraining still sends orders.
   TimePoint deadline_;
   // At `deadline_` of kDraining. Otherwise the session stays open until they have committed.
   bool should_drop_unsent_orders_ = false;
-  // Ends the waits for the replicas after shut_down.
+  // Ends a replay from the replicas after shut_down.
   TimePoint shutdown_deadline_ = kNoDeadline;
   std::optional<SessionCloseCause> close_cause_;
   // For the member. Empty if the member or the session has ended the connection.

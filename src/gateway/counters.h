@@ -14,6 +14,7 @@ struct Counters {
   std::atomic<uint64_t> failed_logins = 0;
   std::atomic<uint64_t> orders = 0;
   std::atomic<uint64_t> heartbeat_timeouts = 0;
+  std::atomic<uint64_t> handovers = 0;
 };
 
 }  // namespace fenceline::gateway

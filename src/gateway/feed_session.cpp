@@ -11,6 +11,8 @@ using Clock = std::chrono::steady_clock;
 
 // How long a Subscriber delivers while other logins wait for its permit.
 constexpr std::chrono::seconds kTurnDuration(2);
+// A generation that the cluster does not know shares no slot with it, so this position fails.
+constexpr uint64_t kNameCheckSlot = 2;
 
 }  // namespace
 
@@ -114,8 +116,11 @@ void FeedSession::handle_shared_start(const StreamStart& shared_start) {
   if (generation > shared_start.generation) {
     return set_public_error({ErrorCode::kNotFound, "the requested session is not of this feed"});
   }
-  if (next_slot_ != 0 && generation != shared_start.generation) {
-    // In another generation, a slot beyond the end is abandoned, which the subscriber reports.
+  const bool needs_name_check = context_.requested_generation && !is_name_checked_;
+  if (generation != shared_start.generation && (next_slot_ != 0 || needs_name_check)) {
+    // In another generation, a slot beyond the end is abandoned, which the subscriber reports. It
+    // takes UINT64_MAX for no position.
+    next_slot_ = next_slot_ == 0 ? kNameCheckSlot : std::min(next_slot_, UINT64_MAX - 1);
     generation_ = is_unknown ? kUnknownGeneration : generation;
     return select_source(Source::kPositionCheck);
   }
@@ -137,6 +142,11 @@ void FeedSession::check_position() {
     return;
   }
   const std::optional<uint64_t> generation = subscriber_->get_generation();
+  if (generation && is_checking_name()) {
+    is_name_checked_ = true;
+    next_slot_ = 0;
+    return select_source(Source::kSharedFeed);
+  }
   if (!generation || (subscriber_->get_applied_batch_count() == 0 && !has_caught_up_)) {
     return;
   }
@@ -205,7 +215,7 @@ void FeedSession::add_order(const DeliveredOrder& order) {
   if (get_start() && subscriber_->get_generation() != generation_) {
     set_error(make_new_generation_error());
   }
-  if (get_error()) {
+  if (get_error() || is_checking_name()) {
     return;
   }
   if (first_order_time_ == kNoDeadline) {
@@ -222,6 +232,9 @@ void FeedSession::add_order(const DeliveredOrder& order) {
 void FeedSession::handle_subscriber_error(const Error& error) {
   if (error.code != ErrorCode::kOutOfRetention) {
     return set_error(error);
+  }
+  if (is_checking_name()) {
+    return;
   }
   set_error({error.code, fmt::format("retention has removed slot {}; the first retained slot is {}",
                                      next_slot_, subscriber_->get_first_retained_slot())});

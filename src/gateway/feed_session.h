@@ -43,6 +43,10 @@ class FeedSession final : public Session {
   void read_shared_feed();
   void handle_shared_start(const StreamStart& shared_start);
   void check_position();
+  // A login for new slots has no position, so `subscriber_` tests only its session name.
+  [[nodiscard]] bool is_checking_name() const {
+    return source_ == Source::kPositionCheck && context_.requested_sequence_number == 0;
+  }
   // Joins the queue of `permits` unless the login is in it.
   [[nodiscard]] bool acquire_permit(HistoryPermits& permits);
   void request_permit();
@@ -59,6 +63,7 @@ class FeedSession final : public Session {
   // The slot after the backlog.
   uint64_t next_slot_;
   uint64_t generation_ = 0;
+  bool is_name_checked_ = false;
   // Packets that the socket has no room for.
   std::vector<Chunk> backlog_;
   size_t backlog_bytes_ = 0;

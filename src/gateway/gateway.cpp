@@ -14,7 +14,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMinDescriptorCount = 256;
 constexpr size_t kMaxDefaultThreadCount = 8;
-constexpr std::chrono::seconds kShutdownTimeout(5);
 constexpr std::chrono::seconds kWorkerTimeout(2);
 constexpr std::chrono::seconds kStreamTimeout(3);
 
@@ -220,15 +219,19 @@ void Gateway::reload_certificate() {
   }
 }
 
-void Gateway::shut_down() {
+void Gateway::shut_down(std::atomic<TimePoint>& deadline) {
   metrics_server_.reset();
   authenticator_.close_ports();
   for (const std::unique_ptr<Worker>& worker : workers_) {
     worker->visit_connections(&Connection::shut_down);
   }
-  const TimePoint deadline = Clock::now() + kShutdownTimeout;
-  while (sum_counter(&Counters::connections) > 0 && Clock::now() < deadline) {
+  uint64_t handover_count = 0;
+  while (sum_counter(&Counters::connections) > 0 && Clock::now() < deadline.load()) {
     poller_.poll(kTickInterval);
+    if (const uint64_t count = sum_counter(&Counters::handovers);
+        std::exchange(handover_count, count) != count) {
+      deadline = Clock::now() + kShutdownTimeout;
+    }
   }
   service_.write_log(LogLevel::kInfo, fmt::format("stopping with {} unclosed connections",
                                                   sum_counter(&Counters::connections)));

@@ -17,6 +17,8 @@
 
 namespace fenceline::gateway {
 
+inline constexpr std::chrono::seconds kShutdownTimeout(5);
+
 struct GatewayOptions {
   std::filesystem::path directory;
   std::string listen_host = "127.0.0.1";
@@ -55,8 +57,8 @@ class Gateway {
   // changes nothing.
   void reload_certificate();
   // Closes the ports, and hands over all sessions. In an outage it leaves the sessions to their
-  // leases.
-  void shut_down();
+  // leases. It returns by `deadline`, which each handover moves to kShutdownTimeout after it.
+  void shut_down(std::atomic<TimePoint>& deadline);
 
  private:
   Gateway(const GatewayOptions& options, Service service, Logins logins, Poller poller);

@@ -40,10 +40,16 @@ void IndexedSession::update_state() {
   output_ = std::move(output);
 }
 
+bool IndexedSession::is_drained() const {
+  return Session::is_drained() && (is_replay_complete_ || !reader_ || !get_start()->has_replay);
+}
+
 void IndexedSession::produce_messages() {
   if (!output_) {
     return;
   }
+  // Only packets after the replay can be delayed below.
+  is_replay_complete_ |= output_->end_number >= get_start()->end_number;
   if (const size_t size = count_sendable_bytes(output_->packets); size < output_->packets.size()) {
     const std::string packets = output_->packets.substr(0, size);
     context_.socket.queue_packets(packets);

@@ -18,6 +18,8 @@ class IndexedSession : public Session {
   void open_stream(uint64_t min_end_number = 1);
   void update_state() override;
   void produce_messages() override;
+  bool is_drained() const override;
+  void abandon_replay() override { is_replay_complete_ = true; }
 
  protected:
   // Runs while the session has no start. Returns false to discard the reader's output.
@@ -45,6 +47,7 @@ class IndexedSession : public Session {
   // Taken from `reader_`, and not yet queued.
   std::optional<StreamReader::Output> output_;
   bool is_output_delayed_ = false;
+  bool is_replay_complete_ = false;
 };
 
 }  // namespace fenceline::gateway

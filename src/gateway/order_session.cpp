@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/check.h"
+#include "base/error.h"
 #include "gateway/stream_index.h"
 
 namespace fenceline::gateway {
@@ -10,6 +11,9 @@ namespace {
 
 // SoupBinTCP has no "unknown" answer, so an order waits out any outage.
 constexpr std::chrono::hours kOrderTimeout(24 * 365);
+// It includes the Client's pending orders.
+constexpr size_t kMaxWaitingOrders = 65'536;
+constexpr size_t kMaxUnsubmittedBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -98,6 +102,7 @@ void OrderSession::handle_outcome(const OrderOutcome& outcome) {
     if (timed_order_ && timed_order_->number == outcome.order_number) {
       timed_order_->is_committed = true;
     }
+    ++committed_count_;
     on_committed(outcome);
     context_.schedule_update();
   } else {
@@ -115,6 +120,62 @@ void OrderSession::handle_close(const Error& error) {
 }
 
 bool OrderSession::receive_message(std::string_view payload) {
+  // The Client names the defect of an invalid order before it applies back-pressure.
+  if (unsubmitted_count_ == 0 || payload.empty() || payload.size() > kMaxOrderBytes) {
+    if (const Result<> result = submit_order(payload); result || get_error()) {
+      return result.has_value();
+    }
+  }
+  const size_t byte_count = unsubmitted_packets_.get_size();
+  const bool is_full = client_->get_pending_count() + unsubmitted_count_ >= kMaxWaitingOrders ||
+                       byte_count >= kMaxUnsubmittedBytes;
+  // After the member's close, the rest of its stream is no larger than the kernel's buffer.
+  if (is_full && byte_count >= extended_limit_bytes_ && !context_.socket.has_peer_closed()) {
+    return false;
+  }
+  std::string packet;
+  append_packet(packet, PacketType::kUnsequencedData, payload);
+  std::ranges::copy(packet, unsubmitted_packets_.append_elements(packet.size()).begin());
+  ++unsubmitted_count_;
+  return true;
+}
+
+bool OrderSession::extend_read_ahead(size_t byte_count) {
+  if (extended_limit_bytes_ != 0) {
+    return false;
+  }
+  extended_limit_bytes_ = unsubmitted_packets_.get_size() + byte_count;
+  return true;
+}
+
+void OrderSession::produce_messages() {
+  while (unsubmitted_count_ > 0) {
+    const std::span<const char> bytes = unsubmitted_packets_.get_span(
+        unsubmitted_packets_.get_begin_index(), unsubmitted_packets_.get_size());
+    const Packet packet = parse_packet({bytes.data(), bytes.size()}).value_or(Packet{});
+    if (const Result<> result = submit_order(packet.payload); !result) {
+      if (result.error().code != ErrorCode::kBackPressure) {
+        drop_unsubmitted_orders();
+      }
+      break;
+    }
+    unsubmitted_packets_.pop_front(packet.encoded_size);
+    if (--unsubmitted_count_ == 0) {
+      unsubmitted_packets_ = FifoBuffer<char>();
+      extended_limit_bytes_ = 0;
+    }
+  }
+  IndexedSession::produce_messages();
+}
+
+void OrderSession::drop_unsubmitted_orders() {
+  if (std::exchange(unsubmitted_count_, 0) > 0) {
+    unsubmitted_packets_ = FifoBuffer<char>();
+    set_error({ErrorCode::kUnavailable, "the session ended before all its orders were sent"});
+  }
+}
+
+Result<> OrderSession::submit_order(std::string_view payload) {
   const Result<uint64_t> order_number = client_->submit(payload);
   if (!order_number && order_number.error().code != ErrorCode::kBackPressure) {
     set_public_error(order_number.error());
@@ -122,10 +183,12 @@ bool OrderSession::receive_message(std::string_view payload) {
   if (order_number && !timed_order_) {
     timed_order_ = {*order_number, context_.socket.get_arrival_time()};
   }
-  return order_number.has_value();
+  FENCELINE_RETURN_IF_ERROR(order_number);
+  return {};
 }
 
 void OrderSession::begin_close(SessionCloseCause cause) {
+  drop_unsubmitted_orders();
   if (!is_closed() && !std::exchange(is_close_requested_, true)) {
     FENCELINE_CHECK(client_->abort_session(cause).has_value());
   }

@@ -3,9 +3,12 @@
 //
 // Invariant: with StreamKind::kAnswers, Login Accepted counts only delivered orders, unless the
 // member has stated that count itself.
-// Thread: that of its Worker.
+// Limit: kMaxWaitingOrders and kMaxUnsubmittedBytes, whatever the Client admits, so that the
+// packets behind waiting orders are read. Beyond them, orders wait in the socket until the member
+// closes it. Thread: that of its Worker.
 #pragma once
 
+#include "base/fifo_buffer.h"
 #include "fenceline/client.h"
 #include "gateway/indexed_session.h"
 
@@ -17,7 +20,12 @@ class OrderSession : public IndexedSession {
 
   void update_state() override;
   bool receive_message(std::string_view payload) override;
-  bool has_pending_orders() const override { return client_ && client_->get_pending_count() > 0; }
+  void produce_messages() override;
+  bool has_pending_orders() const override {
+    return client_ && (client_->get_pending_count() > 0 || unsubmitted_count_ > 0);
+  }
+  uint64_t get_committed_count() const override { return committed_count_; }
+  bool extend_read_ahead(size_t byte_count) override;
   void begin_close(SessionCloseCause cause) override;
   bool is_closed() const override { return !client_ || !client_->is_ready(); }
   void fail_opening() override;
@@ -40,6 +48,9 @@ class OrderSession : public IndexedSession {
   [[nodiscard]] bool has_member_stated_bound() const;
   void handle_outcome(const OrderOutcome& outcome);
   void handle_close(const Error& error);
+  // Fails the session unless the error is kBackPressure.
+  [[nodiscard]] Result<> submit_order(std::string_view payload);
+  void drop_unsubmitted_orders();
 
   struct TimedOrder {
     uint64_t number = 0;
@@ -49,6 +60,12 @@ class OrderSession : public IndexedSession {
 
   // The first order after the acknowledgment of the previous timed one.
   std::optional<TimedOrder> timed_order_;
+  // The packets of the orders that the Client's back-pressure has refused so far.
+  FifoBuffer<char> unsubmitted_packets_;
+  size_t unsubmitted_count_ = 0;
+  // Unless it is 0, `unsubmitted_packets_` may grow to this size.
+  size_t extended_limit_bytes_ = 0;
+  uint64_t committed_count_ = 0;
   bool is_close_requested_ = false;
   // If the last order is unreadable: the highest number that it can have, and a reader that gets
   // the exact one from the index.

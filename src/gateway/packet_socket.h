@@ -73,6 +73,10 @@ class PacketSocket {
   [[nodiscard]] bool is_unreachable_for(Duration duration) const;
   // The bytes that the kernel has received since the construction, read or not.
   [[nodiscard]] uint64_t count_received_bytes() const;
+  // The bytes that the kernel or this object holds.
+  [[nodiscard]] size_t count_unconsumed_bytes() const {
+    return count_received_bytes() - read_byte_count_ + get_input_size();
+  }
 
   [[nodiscard]] bool has_output() const {
     return !output_.empty() || (tls_ && !tls_->get_output().empty());

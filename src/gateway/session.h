@@ -58,9 +58,14 @@ class Session {
   [[nodiscard]] virtual bool receive_message(std::string_view payload);
   // Queues sequenced messages while the socket has room. Called only after Login Accepted.
   virtual void produce_messages() = 0;
-  // True if every received message has its answer queued, or can get none.
+  // True if the replay and the answer to every received message are queued, or cannot be.
   [[nodiscard]] virtual bool is_drained() const { return !has_pending_orders(); }
   [[nodiscard]] virtual bool has_pending_orders() const { return false; }
+  [[nodiscard]] virtual uint64_t get_committed_count() const { return 0; }
+  // Takes `byte_count` more bytes of waiting orders, unless it has done so for this backlog.
+  [[nodiscard]] virtual bool extend_read_ahead(size_t /*byte_count*/) { return false; }
+  // The member has lost its login, so is_drained need not wait for a replay of messages.
+  virtual void abandon_replay() {}
   // The connection is about to end, so a replay must not wait for an index that lags.
   virtual void expedite_replay() {}
   // True while a replay waits for the replicas.

@@ -371,8 +371,9 @@ void StreamIndex::start_reader(const Opening& opening) {
     reader->set_start({.sequence_number = first_number,
                        .generation = state.generation,
                        .last_slot = state.next_slot - 1,
-                       .has_replay = first_number<end_number, .is_end_known = end_number> 1 ||
-                                     state.first_slot == 1});
+                       .end_number = end_number,
+                       .has_replay = first_number != end_number,
+                       .is_end_known = end_number > 1 || state.first_slot == 1});
     serve_reader(reader);
   }
 }

@@ -22,6 +22,8 @@ struct StreamStart {
   uint64_t generation = 0;
   // The last slot that the index had read; 0 without the index.
   uint64_t last_slot = 0;
+  // The number of the first new message; 0 without the index.
+  uint64_t end_number = 0;
   bool has_replay = false;
   // False if the stream's messages may all precede the first slot that the index has read.
   bool is_end_known = false;

@@ -8,9 +8,7 @@ import time
 from cluster_harness import Cluster, run_checked
 from gateway_support import Gateway, write_logins
 from site_restore import restore_cluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -9,14 +9,12 @@ import time
 
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, read_log_records, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 BURST_COUNT, BURST_ORDER_COUNT, BURST_INTERVAL_SECONDS = 60, 100, 0.1
 ORDER_BYTES = 200
 # The documented 256 KiB, and one more entry of 32 KiB.
 MAX_COMMITTED_COUNT = (256 + 32) * 1024 // ORDER_BYTES
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -9,12 +9,10 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, read_close_causes, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT = 60_000 if IS_CONTROL else 76_000
 OUTAGE_SECONDS = 36
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -8,11 +8,9 @@ import shutil
 
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, read_close_causes, run_admin, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT = 10
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -8,13 +8,11 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, read_close_causes, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 BURST_COUNT, BURST_ORDER_COUNT, BURST_INTERVAL_SECONDS = 160, 50, 0.1
 ORDER_COUNT = BURST_COUNT * BURST_ORDER_COUNT
 OUTAGE_SECONDS = 50
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()

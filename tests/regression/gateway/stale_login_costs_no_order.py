@@ -1,11 +1,10 @@
 """The login that commits later takes the account, so a stale one costs a login and no order.
 
 Three logins wait in a paused gateway while their members trade through another. Account 1 has sent
-an early order, account 2 has closed its socket, and the close of account 3 is lost. Only the last
-takes its account. With --control that close arrives.
+an early order, account 2 has closed its socket, and that of account 3 stays open, as behind
+a proxy. Only the last takes its account. With --control that connection closes too.
 """
 import signal
-import socket
 
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, read_log_records, write_logins
@@ -13,8 +12,6 @@ from raw_login import send_login
 from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 CLIENTS = (1, 2, 3)
-# A socket in this mode closes without sending a segment.
-TCP_REPAIR = 19
 
 with Cluster() as cluster:
     cluster.start_all()
@@ -29,10 +26,9 @@ with Cluster() as cluster:
         member.send_orders(["first"])
         if not member.wait_for_messages(1, 60):
             fail_setup(f"a newer login is {member.describe_state()}")
-    if not IS_CONTROL:
-        connections[3].setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
     connections[2].close()
-    connections[3].close()
+    if IS_CONTROL:
+        connections[3].close()
     paused_gateway.process.send_signal(signal.SIGCONT)
     if not wait_until(lambda: all(f"C{n} from" in paused_gateway.read_log() for n in CLIENTS), 60):
         fail_setup("the gateway did not process the stale logins")

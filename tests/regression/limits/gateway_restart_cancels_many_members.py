@@ -13,12 +13,10 @@ import tomllib
 
 from cluster_harness import NULL, Cluster, JsonObject, run_checked, wait_until
 from stress_support import open_login_connection, raise_descriptor_limit, use_tmpfs
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 MEMBER_COUNT = 3000 if IS_CONTROL else 18000
 LOGIN_BATCH_SIZE = 1500
-
-expect_failure(is_timing_dependent=True)
 
 raise_descriptor_limit(MEMBER_COUNT)
 poller = select.epoll()
@@ -106,5 +104,4 @@ with Cluster(clients=MEMBER_COUNT) as cluster:
     finish(
         causes == {"handed_over": MEMBER_COUNT},
         f"expected {MEMBER_COUNT} closes with the cause handed_over; got {causes}",
-        is_within_ceiling=causes.get("handed_over", 0) >= MEMBER_COUNT // 8,
     )

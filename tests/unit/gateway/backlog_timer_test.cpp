@@ -37,6 +37,15 @@ TEST_F(BacklogTimerTest, MemberThatSendsMoreThanItsKernelHoldsIsLiveUntilItHangs
   EXPECT_TRUE(has_expired_within(60s, 0));
 }
 
+TEST_F(BacklogTimerTest, PauseStopsTheTimeoutWithoutRestartingIt) {
+  EXPECT_FALSE(has_expired_within(29s, 0));
+  for (const TimePoint end = now_ + 1h; now_ < end; now_ += 100ms) {
+    timer_.record_pause(now_);
+  }
+  EXPECT_FALSE(has_expired_within(500ms, 0));
+  EXPECT_TRUE(has_expired_within(1s, 0));
+}
+
 TEST_F(BacklogTimerTest, GapAndResetRestartTheTimeout) {
   EXPECT_FALSE(has_expired_within(29s, 0));
   now_ += 2s;
