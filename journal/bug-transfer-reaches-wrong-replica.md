@@ -7,4 +7,6 @@ Each replica then dropped the transfer, because the term had changed.
 
 **Fix.** It keeps the transfer until the term has reached it.
 
-**Test.** `replicas/transfer_reaches_wrong_replica` fails at `3e9b97f8`. It runs with timeouts of 2 s, because with two standing votes any stall of the machine correctly changes the leader.
+**Test.** `ConsensusScenario.TransferOutlastsTheTermThatStandingVotesStartFirst`, with the mutant `transfer_ends_with_any_term`. The tester's script,
+`transfer_reaches_wrong_replica`, passed 30 of 30 transfers after the fix. It is not in the suite: with two standing votes, any stall of the machine correctly
+changes the leader, and with timeouts of 2 s it passed at `3e9b97f8` too, so it tested nothing.

@@ -114,5 +114,4 @@ set(long_tests
     network/replay_livelock_on_shared_link
     replicas/read_replays_whole_quiet_period
     replicas/stale_timestamps_after_outage
-    replicas/transfer_reaches_wrong_replica
     storage/lost_manifests_shrink_history)

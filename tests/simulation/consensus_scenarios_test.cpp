@@ -343,6 +343,31 @@ TEST_F(ConsensusScenario, OldWritesAreRefusedWhenTheSameReplicaLeadsAgain) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+TEST_F(ConsensusScenario, TransferOutlastsTheTermThatStandingVotesStartFirst) {
+  Simulation& simulation = start_cluster();
+  Network& network = simulation.get_network();
+  for (Process* replica : simulation.get_replicas({3, 4})) {
+    replica->set_clock_skew(60s);
+  }
+  simulation.run_for(3s);
+  ASSERT_EQ(simulation.get_epoch().term, 0);
+
+  // Only the leader's request joins the two standing votes for term 1.
+  ScriptedPeer& peer = simulation.add_scripted_peer(kOperatorPrincipal);
+  peer.send_to(simulation.get_replicas({0}), consensus::TransferLeadership{2});
+  const ProcessGroup followers = simulation.get_replicas({1, 2, 3, 4});
+  network.hold_frames(followers, simulation.get_memory_nodes());
+  peer.send_to(followers, consensus::TransferLeadership{2});
+  ASSERT_TRUE(simulation.wait_until([&] { return simulation.get_epoch().term == 1; }));
+  simulation.run_for(5ms);
+  // The requests that waited are lost with their links.
+  network.disconnect_groups(followers, simulation.get_memory_nodes());
+  simulation.heal();
+  simulation.run_for(2s);
+  EXPECT_EQ(simulation.get_epoch().term, 2);
+  EXPECT_EQ(simulation.get_replica(2).get_metric("is_leader"), 1);
+}
+
 TEST_F(ConsensusScenario, TermRequestThatASecondProcessOverwroteIsRepeated) {
   Simulation& simulation = start_cluster();
   simulation.get_replica(4).crash();
