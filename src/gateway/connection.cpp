@@ -18,8 +18,10 @@ using enum SessionCloseCause;
 constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(950) - 2 * kTickInterval;
 // With tolerated faults, no session takes longer to open.
 constexpr std::chrono::seconds kOpeningTimeout(5);
-// A login that takes longer, as for an index that lags, no longer keeps others in the queue.
-constexpr std::chrono::seconds kMaxCountedOpeningTime(2);
+// An older login shows that the replicas are saturated, if it waits for them, so it admits fewer
+// others. If it waits for anything else, such as an index that lags, it keeps none in the queue.
+constexpr std::chrono::seconds kSlowOpeningAge(1);
+constexpr size_t kSlowOpeningWeight = 4;
 // How long after a logout or a shutdown the orders that preceded it can still be sent.
 constexpr std::chrono::seconds kDrainTimeout(1);
 // After this time without a commit, the cluster counts as the cause of a backlog.
@@ -59,10 +61,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
       pending_login_(socket.pending_login),
       account_counters_(std::move(socket.account_counters)),
       deadline_(Clock::now() + kOpeningTimeout) {
-  if (port_ == PortKind::kOrder) {
-    opening_count_deadline_ = Clock::now() + kMaxCountedOpeningTime;
-    ++worker_.opening_count;
-  }
+  update_opening_weight(start_time_);
   if (!request_.session_name.empty() && !context_.requested_generation) {
     reject_login(kProtocolError, "request session names from Login Accepted only, or a blank one");
   } else if (socket.is_peer_unconfirmed) {
@@ -97,10 +96,6 @@ bool Connection::process_events(TimePoint now) {
   if (state_ == State::kOpening) {
     continue_opening(now);
   }
-  if (opening_count_deadline_ && (state_ != State::kOpening || now >= *opening_count_deadline_)) {
-    opening_count_deadline_.reset();
-    --worker_.opening_count;
-  }
   if (state_ == State::kOpen || state_ == State::kDraining) {
     session_->produce_messages();
     if (!socket_.has_output() && now - socket_.get_last_send_time() >= kHeartbeatInterval) {
@@ -117,6 +112,7 @@ bool Connection::process_events(TimePoint now) {
     socket_.flush_output(now);
     check_peer(now);
   }
+  update_opening_weight(now);
   if (state_ != State::kClosing) {
     return true;
   }
@@ -202,6 +198,23 @@ void Connection::continue_opening(TimePoint now) {
       session_->fail_opening();
     }
     answer_login();
+  }
+}
+
+size_t Connection::compute_opening_weight(TimePoint now) const {
+  if (state_ != State::kOpening || port_ != PortKind::kOrder) {
+    return 0;
+  }
+  if (now < start_time_ + kSlowOpeningAge) {
+    return 1;
+  }
+  return session_ && session_->is_connecting() ? kSlowOpeningWeight : 0;
+}
+
+void Connection::update_opening_weight(TimePoint now) {
+  if (const size_t weight = compute_opening_weight(now); weight != opening_weight_) {
+    worker_.opening_weight -= std::exchange(opening_weight_, weight);
+    worker_.opening_weight += weight;
   }
 }
 

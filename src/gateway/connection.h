@@ -41,8 +41,8 @@ struct WorkerContext {
   LatencyMonitor latency_monitor{service.write_log};
   PendingLogins pending_logins;
   HandoverWindow handover_window;
-  // The logins that have recently left the queue and have no answer yet.
-  size_t opening_count = 0;
+  // The sum of Connection::compute_opening_weight.
+  size_t opening_weight = 0;
   Counters counters;
 };
 
@@ -92,6 +92,9 @@ class Connection {
   // Runs inside the poll, so that the orders leave at its end, ahead of the round's answers.
   void handle_socket_event();
   void continue_opening(TimePoint now);
+  // This login's share of its worker's limit of openings.
+  [[nodiscard]] size_t compute_opening_weight(TimePoint now) const;
+  void update_opening_weight(TimePoint now);
   [[nodiscard]] std::unique_ptr<Session> create_session() const;
   void answer_login();
   void receive_messages();
@@ -128,8 +131,8 @@ class Connection {
   uint64_t committed_count_ = 0;
   TimePoint commit_time_;
   State state_ = State::kOpening;
-  // Until then, a connection in kOpening is part of WorkerContext::opening_count.
-  std::optional<TimePoint> opening_count_deadline_;
+  TimePoint start_time_ = std::chrono::steady_clock::now();
+  size_t opening_weight_ = 0;
   ShutdownState shutdown_state_ = ShutdownState::kNone;
   // Ends kOpening, and the time in which kDraining still sends orders.
   TimePoint deadline_;

@@ -28,6 +28,7 @@ class OrderSession : public IndexedSession {
   bool extend_read_ahead(size_t byte_count) override;
   void begin_close(SessionCloseCause cause) override;
   bool is_closed() const override { return !client_ || !client_->is_ready(); }
+  bool is_connecting() const override { return client_ && !client_->is_ready(); }
   void fail_opening() override;
 
  protected:

@@ -74,6 +74,8 @@ class Session {
   // `cause`. The session can be destroyed once is_closed().
   virtual void begin_close(SessionCloseCause /*cause*/) {}
   [[nodiscard]] virtual bool is_closed() const { return true; }
+  // During the login: whether the session waits for the replicas.
+  [[nodiscard]] virtual bool is_connecting() const { return false; }
   // Sets the error of a session that has not found its start in time.
   virtual void fail_opening();
 

@@ -7,7 +7,7 @@ namespace {
 // heartbeats of all members, and would make each other time out.
 constexpr size_t kMaxLoginsPerRound = 2;
 // More would only wait in the replicas, where the login's timeout runs.
-constexpr size_t kMaxOpeningCount = 100;
+constexpr size_t kMaxOpeningWeight = 100;
 // An update costs a send, and a batch acknowledges many members at once. New orders must not wait
 // for all those sends. The share of the backlog keeps a saturated thread's answers flowing.
 constexpr size_t kMinUpdatesPerRound = 8;
@@ -55,7 +55,7 @@ void Worker::finish_probes(TimePoint now, bool should_queue_all) {
 }
 
 bool Worker::can_start_login() const {
-  return !queued_sockets_.empty() && context_.opening_count < kMaxOpeningCount;
+  return !queued_sockets_.empty() && context_.opening_weight < kMaxOpeningWeight;
 }
 
 void Worker::start_logins(size_t max_count) {

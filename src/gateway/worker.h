@@ -1,6 +1,6 @@
 // A thread that serves authenticated connections.
 //
-// Limit: a round starts only a few logins, and none while kMaxOpeningCount are in flight. The
+// Limit: a round starts only a few logins, and none while the openings have kMaxOpeningWeight. The
 // others wait in arrival order. Thread: the creator's; the methods pass their work to the own
 // thread.
 #pragma once
