@@ -1,7 +1,5 @@
 #include "cli/promote.h"
 
-#include <thread>
-
 #include "cli/accept_loss.h"
 #include "cli/add_standby.h"
 #include "cli/output.h"
@@ -9,20 +7,11 @@
 #include "cli/write_text.h"
 #include "config/cluster_directory.h"
 #include "config/standby.h"
-#include "history/mirrored_history.h"
 #include "history/promotion.h"
 #include "history/standby_fence.h"
 
 namespace fenceline::cli {
 namespace {
-
-void run_in_threads(size_t count, const std::function<void(size_t)>& task) {
-  std::vector<std::jthread> threads;
-  threads.reserve(count);
-  for (size_t index = 0; index < count; ++index) {
-    threads.emplace_back(task, index);
-  }
-}
 
 // A link to a silent server takes 10 s to fail. So the servers that have not answered a status
 // request are skipped, if the command can do without them.
@@ -43,12 +32,12 @@ history::LinkOpener make_link_opener(const OperatorClient& client, bool is_old_s
   };
   const config::ClusterConfig& config = client.get_config();
   const config::ClusterConfig site = config::get_standby_config(config);
-  add_errors(config, client.get_status().nodes, Role::kMemoryNode,
-             is_old_site_stopped ? 0 : config.get_quorums().memory_majority);
   add_errors(site, client.get_status().standby_nodes, Role::kMemoryNode,
              site.get_quorums().memory_majority);
-  // After a loss, a slow mirror may be the longest.
+  // After a loss, a slow server may hold the longest history.
   if (!is_old_site_stopped) {
+    add_errors(config, client.get_status().nodes, Role::kMemoryNode,
+               config.get_quorums().memory_majority);
     std::vector<NodeStatus> mirrors = client.get_status().mirrors;
     std::erase_if(mirrors, [&](const NodeStatus& mirror) {
       return !config.is_standby_mirror({mirror.node.index});
@@ -61,23 +50,6 @@ history::LinkOpener make_link_opener(const OperatorClient& client, bool is_old_s
       return tl::make_unexpected(error->second);
     }
     return history::open_remote_link(site_config, server, client.get_key());
-  };
-}
-
-void print_source_warning(const std::string& source) {
-  write_diagnostic("warning: the history is kept without {}\n", source);
-}
-
-// It omits the standby's mirrors that have no archive, since the promotion has read those already.
-history::TailSource make_tail_source(const OperatorClient& client) {
-  return [&client](const config::SignedGeneration& generation, archive::Position start) {
-    config::ClusterConfig config = client.get_config();
-    std::erase_if(config.mirrors, [&](const auto& entry) {
-      return client.get_config().is_standby_mirror(entry.first) &&
-             entry.second.archive_location.empty();
-    });
-    return history::read_mirrored_tail(config, client.get_key(), generation, start,
-                                       print_source_warning);
   };
 }
 
@@ -145,14 +117,9 @@ void add_promote_options(CLI::App& parser, PromoteOptions& options) {
   parser.add_flag(
       "--old-site-is-stopped", options.is_old_site_stopped,
       "State that the old site runs no more, and give up the orders that only it holds");
-  parser.add_flag("--ignore-mirrors", options.should_ignore_mirrors,
-                  "Give up the history that only archives and other sites' mirrors hold");
-  parser.add_flag(
-      "--skip-unreadable-data", options.should_skip_unreadable_data,
-      "Give up the history that the old site's memory nodes hold, but that cannot be copied");
   parser.add_flag("--allow-long-pause", options.can_pause_long,
                   "Stop the old site although the copy does not catch up with it");
-  add_incomplete_log_option(parser, options.can_use_incomplete_log);
+  add_loss_flags(parser, options.flags);
 }
 
 Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
@@ -174,17 +141,19 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
   FENCELINE_RETURN_IF_ERROR(
       check_standby_readiness(client, client.get_status(), options.is_old_site_stopped));
   const config::ClusterConfig site = config::get_standby_config(config);
+  const Result<history::PlannerOptions> planner_options =
+      make_planner_options(client, options.flags);
+  FENCELINE_RETURN_IF_ERROR(planner_options);
   const Result<config::Generation> generation = history::promote_standby(
       {.config = config,
        .operator_key = client.get_key(),
        .log = *log,
        .now = std::chrono::system_clock::now(),
        .is_old_site_stopped = options.is_old_site_stopped,
-       .can_use_incomplete_log = options.can_use_incomplete_log,
-       .can_skip_unreadable_data = options.should_skip_unreadable_data,
+       .planner = *planner_options,
        .can_pause_long = options.can_pause_long,
        .open_link = make_link_opener(client, options.is_old_site_stopped),
-       .run_tasks = run_in_threads,
+       .run_tasks = history::run_in_threads,
        .save_record =
            [&](const history::OperatorRecord& record) {
              log->add_record(record);
@@ -200,9 +169,7 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
            [&](bool is_sealed) {
              return history::fence_standby(config, client.get_key(), is_sealed);
            },
-       .report_warning = print_source_warning,
-       .report_progress = [](const std::string& step) { write_diagnostic("{}\n", step); },
-       .read_mirrored_tail = options.should_ignore_mirrors ? nullptr : make_tail_source(client)});
+       .report_progress = [](const std::string& step) { write_diagnostic("{}\n", step); }});
   FENCELINE_RETURN_IF_ERROR(generation);
   client.switch_config(site);
   // It comes last, because a repetition under the new file only prints the report.

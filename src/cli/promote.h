@@ -3,17 +3,14 @@
 // Thread: any. The functions block.
 #pragma once
 
-#include "cli/command.h"
-#include "cli/operator_client.h"
+#include "cli/loss_flags.h"
 
 namespace fenceline::cli {
 
 struct PromoteOptions {
   std::string site;
   bool is_old_site_stopped = false;
-  bool should_ignore_mirrors = false;
-  bool should_skip_unreadable_data = false;
-  bool can_use_incomplete_log = false;
+  LossFlags flags;
   bool can_pause_long = false;
 };
 

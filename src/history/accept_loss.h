@@ -8,12 +8,9 @@
 // Thread: any. The function blocks.
 #pragma once
 
-#include "history/generation_plan.h"
+#include "history/loss_planner.h"
 
 namespace fenceline::history {
-
-// What to do with an UnprovenTail.
-enum class UnprovenAction : uint8_t { kStop, kKeep, kDrop };
 
 struct AcceptLossOptions {
   const config::ClusterConfig& config;
@@ -22,24 +19,11 @@ struct AcceptLossOptions {
   WallTime now;
   // Whether to give up the history of the nodes that do not answer.
   bool can_omit_nodes = false;
-  // Whether to give up the data that a disk fails to read, and the end of the history if it cannot
-  // be replayed.
-  bool can_skip_unreadable_data = false;
-  // Whether to start a generation although `log` has no LogBaseline.
-  bool can_use_incomplete_log = false;
-  UnprovenAction unproven_action = UnprovenAction::kStop;
-  // Shows the orders to the operator before the command stops.
-  std::function<void(const UnprovenTail&)> list_unproven_orders;
-  // Saves the orders durably, and returns DroppedSlots::file_name.
-  std::function<Result<std::string>(const UnprovenTail&)> save_dropped_orders;
-  // Opens a further link with the operator's identity.
-  std::function<Result<std::unique_ptr<NodeLink>>(MemoryNodeId)> open_link;
+  PlannerOptions planner;
+  LinkOpener open_link;
+  TaskRunner run_tasks = run_in_sequence;
   // Adds to the operator's log durably.
   std::function<Result<>(const OperatorRecord&)> save_record;
-  // Optional. The kept history continues with its batches.
-  TailSource read_mirrored_tail;
-  // Optional. As `open_link`, for the mirrors from which the nodes of a promoted site copy history.
-  std::function<Result<std::unique_ptr<NodeLink>>(MirrorId)> open_mirror_link;
 };
 
 // Changes nothing if a memory majority votes and has lost nothing. It then returns the report that

@@ -19,12 +19,11 @@ Result<> BatchCopier::flush_batches() {
   const uint64_t first_batch = first_batch_;
   first_batch_ += std::exchange(buffered_count_, 0);
   const Bytes run = std::exchange(run_, {});
-  nodes_.run_step([&](NodeSource& node) {
+  return run_step_([&](NodeSource& node) {
     return is_sealed(node)
                ? send_command(node, {memory::CopyBatches{generation_, first_batch, run}})
                : Result<>();
   });
-  return nodes_.require_majority();
 }
 
 }  // namespace fenceline::history

@@ -9,9 +9,11 @@ namespace fenceline::history {
 
 class BatchCopier {
  public:
+  BatchCopier(StepRunner run_step, uint64_t generation, uint64_t first_batch)
+      : run_step_(std::move(run_step)), generation_(generation), first_batch_(first_batch) {}
   // `nodes` must outlive this object.
   BatchCopier(SiteNodes& nodes, uint64_t generation, uint64_t first_batch)
-      : nodes_(nodes), generation_(generation), first_batch_(first_batch) {}
+      : BatchCopier(nodes.get_step_runner(), generation, first_batch) {}
 
   // Both fail unless a majority of the nodes remains.
   [[nodiscard]] Result<> add_batch(ByteView batch);
@@ -22,7 +24,7 @@ class BatchCopier {
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
  private:
-  SiteNodes& nodes_;
+  StepRunner run_step_;
   uint64_t generation_;
   uint64_t first_batch_;
   uint64_t buffered_count_ = 0;

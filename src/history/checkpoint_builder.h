@@ -20,6 +20,7 @@ class CheckpointBuilder {
   [[nodiscard]] LoadedCheckpoint make_checkpoint(Epoch epoch) const;
 
   [[nodiscard]] const session::StateMachine& get_machine() const { return machine_; }
+  [[nodiscard]] uint64_t get_term() const { return term_; }
   [[nodiscard]] uint64_t get_batch_count() const { return checkpoint_.batch_count; }
   [[nodiscard]] const crypto::Digest& get_history_digest() const {
     return checkpoint_.history_digest;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "history/batch_copier.h"
 
 namespace fenceline::history {
 namespace {
@@ -11,33 +12,25 @@ namespace {
 constexpr int kMaxAttemptCount = 1000;
 constexpr std::chrono::milliseconds kRetryDelay(2);
 
-Result<> copy_range(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan,
-                    const SurvivingHistory::CopyRange& range) {
+Result<> copy_range(const StepRunner& run_step, SurvivingHistory& history,
+                    const GenerationPlan& plan, const SurvivingHistory::CopyRange& range) {
   const uint64_t generation = plan.generation.statement.number;
-  FENCELINE_RETURN_IF_ERROR(send_command(
-      node,
-      {memory::CopyCheckpoint{generation, plan.parent, range.base.certified, range.base.state}}));
+  const Result<LoadedCheckpoint> base = history.reload_checkpoint(range.first_batch);
+  FENCELINE_RETURN_IF_ERROR(base);
+  FENCELINE_RETURN_IF_ERROR(run_step([&](NodeSource& node) {
+    return send_command(
+        node, {memory::CopyCheckpoint{generation, plan.parent, base->certified, base->state}});
+  }));
+  // A node skips the batches before its checkpoint.
+  BatchCopier copier(run_step, generation, range.first_batch);
   const uint64_t first_tail_batch = plan.start.get_batch_count() - plan.tail.size();
-  uint64_t next_batch =
-      std::max(node.view.get_checkpoint().batch_count, range.base.get_batch_count());
-  uint64_t first_batch = next_batch;
-  Bytes run;
-  const auto copy_batch = [&](ByteView value) -> Result<> {
-    memory::append_register(run, value);
-    if (++next_batch == range.end_batch || run.size() >= memory::kMaxRunBytes) {
-      FENCELINE_RETURN_IF_ERROR(
-          send_command(node, {memory::CopyBatches{generation, first_batch, run}}));
-      first_batch = next_batch;
-      run.clear();
-    }
-    return {};
-  };
   FENCELINE_RETURN_IF_ERROR(
-      history.visit_batches(next_batch, std::min(first_tail_batch, range.end_batch), copy_batch));
-  while (next_batch < range.end_batch) {
-    FENCELINE_RETURN_IF_ERROR(copy_batch(plan.tail[next_batch - first_tail_batch]));
+      history.visit_batches(range.first_batch, std::min(first_tail_batch, range.end_batch),
+                            std::bind_front(&BatchCopier::add_batch, &copier)));
+  for (uint64_t batch = first_tail_batch; batch < range.end_batch; ++batch) {
+    FENCELINE_RETURN_IF_ERROR(copier.add_batch(plan.tail[batch - first_tail_batch]));
   }
-  return {};
+  return copier.flush_batches();
 }
 
 }  // namespace
@@ -114,14 +107,31 @@ Result<> seal_node(NodeSource& node, uint64_t next_number) {
   return send_command(node, {memory::SealGeneration{next_number, current_number}});
 }
 
-Result<> copy_history(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan) {
-  if (!can_enter_generation(node, plan.generation.statement)) {
-    return make_error(
-        ErrorCode::kHistoryChanged,
-        "its checkpoint is not in the surviving history; move its data directory away");
-  }
+Result<> copy_history(const StepRunner& run_step, SurvivingHistory& history,
+                      const GenerationPlan& plan) {
+  FENCELINE_RETURN_IF_ERROR(run_step([&](NodeSource& node) -> Result<> {
+    if (!can_enter_generation(node, plan.generation.statement)) {
+      return make_error(ErrorCode::kHistoryChanged, "{}", kAbandonedCheckpointMessage);
+    }
+    return {};
+  }));
   for (const SurvivingHistory::CopyRange& range : plan.copies) {
-    FENCELINE_RETURN_IF_ERROR(copy_range(node, history, plan, range));
+    FENCELINE_RETURN_IF_ERROR(copy_range(run_step, history, plan, range));
+  }
+  // A node takes only the batches after its checkpoint, and some node must have taken all.
+  const uint64_t first_batch = plan.copies.front().first_batch;
+  std::atomic<bool> is_stored = plan.copies.size() == 1;
+  FENCELINE_RETURN_IF_ERROR(run_step([&](NodeSource& node) {
+    if (node.view.get_checkpoint().batch_count <= first_batch) {
+      is_stored = true;
+    }
+    return Result<>();
+  }));
+  if (!is_stored) {
+    return make_error(ErrorCode::kUnavailable,
+                      "each memory node that could take the batches from {} on has failed; repeat "
+                      "the command",
+                      first_batch);
   }
   return {};
 }

@@ -7,9 +7,6 @@
 
 namespace fenceline::history {
 
-// Indexed by node identifier. A node that has failed holds its error.
-using NodeSources = std::vector<Result<NodeSource>>;
-
 // One line for each node that has failed.
 [[nodiscard]] std::string describe_failures(const NodeSources& nodes);
 [[nodiscard]] size_t count_nodes(const NodeSources& nodes);
@@ -30,8 +27,9 @@ using NodeSources = std::vector<Result<NodeSource>>;
 // that `node` shows.
 [[nodiscard]] Result<> seal_node(NodeSource& node, uint64_t next_number);
 
-// Gives the sealed `node` the checkpoints and batches of `plan` that follow its own checkpoint.
-[[nodiscard]] Result<> copy_history(NodeSource& node, SurvivingHistory& history,
+// Gives each node of `run_step`, which is sealed, the checkpoints and batches of `plan` that follow
+// its own checkpoint.
+[[nodiscard]] Result<> copy_history(const StepRunner& run_step, SurvivingHistory& history,
                                     const GenerationPlan& plan);
 
 }  // namespace fenceline::history

@@ -2,12 +2,14 @@
 
 #include "base/error.h"
 #include "history/registry_recovery.h"
-#include "history/state_replay.h"
 #include "learner/formats.h"
 #include "session/state_machine.h"
 
 namespace fenceline::history {
 namespace {
+
+// The decided batches after the newest checkpoint of any source fill about one checkpoint interval.
+constexpr size_t kMaxTailBytes = 512 * kMiB;
 
 // A later attempt may read what this one cannot, so only the operator gives that data up.
 Result<> check_read(const Result<>& read_status, const PlanOptions& options) {
@@ -15,9 +17,26 @@ Result<> check_read(const Result<>& read_status, const PlanOptions& options) {
     return {};
   }
   return make_error(ErrorCode::kUnavailable,
-                    "a part of the stored history is unreadable ({}); repair the disk and repeat "
-                    "the command, or give that history up with --skip-unreadable-data",
+                    "a part of the stored history is unreadable; repair the disk and repeat the "
+                    "command, or give that history up with --skip-unreadable-data: {}",
                     read_status.error().message);
+}
+
+// Fails unless every batch that a lost range of `ranges` gives up is on no source.
+Result<> check_lost_ranges(const SurvivingHistory::Ranges& ranges, SurvivingHistory& history,
+                           const PlanOptions& options) {
+  FENCELINE_RETURN_IF_ERROR(ranges.has_new_loss ? history.get_inventory().check_all_read()
+                                                : Result<>());
+  FENCELINE_RETURN_IF_ERROR(check_read(ranges.read_status, options));
+  if (ranges.copy_status || options.can_skip_unreadable_data) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the generation's memory nodes lack {}, which another source holds, and each has a later "
+      "checkpoint, so none can take them. Start one whose history another node also holds with an "
+      "empty data directory, or give those slots up with --skip-unreadable-data",
+      ranges.copy_status.error().message);
 }
 
 // A sealed node may lack writes, but those that replicas made to it are votes.
@@ -35,14 +54,17 @@ uint64_t count_decided_batches(const ClusterSnapshot& snapshot) {
 }
 
 // A SurvivingHistory::TailReader. A damaged register ends the result.
-Result<std::vector<Bytes>> read_decided_tail(const PlanOptions& options, learner::NodeSet nodes,
-                                             uint64_t first_batch) {
+Result<SurvivingHistory::LogTail> read_log_tail(const PlanOptions& options, learner::NodeSet nodes,
+                                                uint64_t first_batch) {
   Result<ClusterSnapshot>& snapshot = options.take_snapshot(nodes);
   FENCELINE_RETURN_IF_ERROR(snapshot);
-  std::vector<Bytes> tail;
-  const Result<> result =
-      snapshot->visit_batches(first_batch, count_decided_batches(*snapshot), [&](ByteView value) {
-        tail.push_back(copy_bytes(value));
+  const uint64_t decided_count = count_decided_batches(*snapshot);
+  SurvivingHistory::LogTail tail;
+  uint64_t batch = first_batch;
+  const Result<> result = snapshot->visit_batches(
+      first_batch, std::max(decided_count, snapshot->get_preserved_batch_count()),
+      [&](ByteView value) {
+        (batch++ < decided_count ? tail.decided : tail.undecided).push_back(copy_bytes(value));
         return Result<>();
       });
   if (!result && result.error().code == ErrorCode::kSystem && !options.can_skip_unreadable_data) {
@@ -73,6 +95,9 @@ Result<std::vector<Bytes>> replay_node_history(SurvivingHistory& history,
   }
   Result<ClusterSnapshot>& snapshot = options.take_snapshot(nodes);
   FENCELINE_RETURN_IF_ERROR(snapshot);
+  if (snapshot->get_preserved_batch_count() <= builder.get_batch_count()) {
+    return undecided_batches;
+  }
   const uint64_t decided_count = count_decided_batches(*snapshot);
   const memory::Checkpoint& checkpoint = snapshot->get_newest_checkpoint();
   // The logs can start before the builder's position, and contradict the decided batches there.
@@ -95,22 +120,38 @@ Result<std::vector<Bytes>> replay_node_history(SurvivingHistory& history,
   return undecided_batches;
 }
 
-// The same, with the mirrors' batches, unless `restore` was told to end the history before them.
+// The decided batches that the mirrors and archives hold after those of `builder`.
+Result<std::vector<Bytes>> read_external_tail(SurvivingHistory& history, const PlanOptions& options,
+                                              const CheckpointBuilder& builder) {
+  SourceInventory& inventory = history.get_inventory();
+  FENCELINE_RETURN_IF_ERROR(
+      inventory.check_junction({builder.get_batch_count(), builder.get_history_digest()}));
+  std::vector<Bytes> batches;
+  size_t byte_count = 0;
+  const auto add_batch = [&](ByteView value) -> Result<> {
+    byte_count += value.size() + sizeof(Bytes);
+    if (byte_count > kMaxTailBytes) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no checkpoint is readable in the {} MiB after slot {}",
+                        kMaxTailBytes / kMiB, builder.get_machine().get_last_slot());
+    }
+    batches.push_back(copy_bytes(value));
+    return {};
+  };
+  FENCELINE_RETURN_IF_ERROR(check_read(
+      history.visit_batches(builder.get_batch_count(), inventory.get_batch_count(), add_batch),
+      options));
+  return batches;
+}
+
+// As replay_node_history, with the batches of the mirrors and archives.
 Result<std::vector<Bytes>> replay_decided_history(SurvivingHistory& history,
                                                   const PlanOptions& options,
                                                   CheckpointBuilder& builder,
                                                   std::vector<Bytes>& tail) {
   Result<std::vector<Bytes>> undecided = replay_node_history(history, options, builder, tail);
-  const auto is_requested_end = [&](const Result<NodeSource>& node) {
-    return node && node->reader.get_generation_report().generation.requested_end ==
-                       builder.get_batch_count();
-  };
-  if (!undecided || !options.read_mirrored_tail ||
-      std::ranges::any_of(history.get_sources(), is_requested_end)) {
-    return undecided;
-  }
-  Result<std::vector<Bytes>> mirrored = options.read_mirrored_tail(
-      history.get_generation(), {builder.get_batch_count(), builder.get_history_digest()});
+  FENCELINE_RETURN_IF_ERROR(undecided);
+  Result<std::vector<Bytes>> mirrored = read_external_tail(history, options, builder);
   FENCELINE_RETURN_IF_ERROR(mirrored);
   // Undecided batches that contradict decided ones were never committed.
   const auto [mirrored_end, undecided_end] = std::ranges::mismatch(*mirrored, *undecided);
@@ -120,22 +161,6 @@ Result<std::vector<Bytes>> replay_decided_history(SurvivingHistory& history,
     builder.apply_batch(tail.emplace_back(std::move(batch)));
   }
   return undecided;
-}
-
-// Nullopt unless `batches`, which follow those of `builder`, assign a slot.
-Result<std::optional<UnprovenTail>> make_unproven_tail(const SurvivingHistory& history,
-                                                       const config::ClusterConfig& config,
-                                                       const CheckpointBuilder& builder,
-                                                       const std::vector<Bytes>& batches) {
-  UnprovenTail tail{history.get_generation().statement.number, builder.make_checkpoint({}),
-                    batches};
-  StateReplay replay(config);
-  FENCELINE_RETURN_IF_ERROR(replay.restore_checkpoint(tail.base));
-  for (const Bytes& batch : batches) {
-    replay.apply_batch(batch);
-  }
-  tail.last_slot = replay.get_state().get_last_slot();
-  return tail.last_slot < tail.get_first_slot() ? std::nullopt : std::optional(std::move(tail));
 }
 
 // The highest that a node or the report of the kept history's generation knows.
@@ -201,7 +226,8 @@ std::vector<config::SharedPrefix> list_shared_prefixes(const config::Generation&
   return prefixes;
 }
 
-Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedCheckpoint newest,
+Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history,
+                                            const LoadedCheckpoint& newest,
                                             const PlanOptions& options) {
   const config::ClusterConfig& config = options.config;
   const crypto::PrivateKey& operator_key = options.operator_key;
@@ -210,12 +236,22 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   GenerationPlan plan{.parent = history.get_generation()};
   CheckpointBuilder builder(config);
   FENCELINE_RETURN_IF_ERROR(builder.restore_checkpoint(newest));
+  if (const memory::Checkpoint& own = history.get_newest_checkpoint();
+      own.batch_count < newest.get_batch_count()) {
+    FENCELINE_RETURN_IF_ERROR(
+        history.get_inventory().check_junction(archive::Position::create(own)));
+  }
   Result<std::vector<Bytes>> undecided_batches =
       replay_decided_history(history, options, builder, plan.tail);
   FENCELINE_RETURN_IF_ERROR(undecided_batches);
+  if (options.requested_end) {
+    FENCELINE_RETURN_IF_ERROR(options.requested_end->check_history(
+        plan.parent.statement, builder.get_batch_count(),
+        builder.get_batch_count() + undecided_batches->size()));
+  }
   const config::SharedPrefix decided{plan.parent.statement.number, builder.get_batch_count(),
                                      builder.get_machine().get_last_slot()};
-  auto unproven_tail = make_unproven_tail(history, config, builder, *undecided_batches);
+  auto unproven_tail = make_unproven_tail(config, decided.generation, builder, *undecided_batches);
   FENCELINE_RETURN_IF_ERROR(unproven_tail);
   plan.unproven_tail = std::move(*unproven_tail);
   if (!plan.unproven_tail || !options.should_drop_unproven_tail) {
@@ -226,11 +262,12 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
 
   config::Generation generation =
       continue_generation(config, number, plan.parent.statement, decided, log);
-  Result<SurvivingHistory::Ranges> ranges =
-      history.find_ranges(newest.certified.checkpoint, generation,
-                          std::bind_front(read_decided_tail, std::cref(options)));
+  Result<SurvivingHistory::Ranges> ranges = history.find_ranges(
+      newest.certified.checkpoint, generation, std::bind_front(read_log_tail, std::cref(options)),
+      options.should_keep_unproven_ranges);
   FENCELINE_RETURN_IF_ERROR(ranges);
-  FENCELINE_RETURN_IF_ERROR(check_read(ranges->read_status, options));
+  FENCELINE_RETURN_IF_ERROR(check_lost_ranges(*ranges, history, options));
+  plan.unproven_ranges = std::move(ranges->unproven_tails);
   store_lost_ranges(ranges->lost, generation);
   plan.generation = config::sign_statement(generation, config.id, operator_key);
 
@@ -253,7 +290,7 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   FENCELINE_RETURN_IF_ERROR(
       append_operator_batches(config, operator_key, log, history, builder, plan));
   plan.copies = std::move(ranges->copies);
-  plan.copies.push_back({std::move(newest), builder.get_batch_count()});
+  plan.copies.push_back({newest.get_batch_count(), builder.get_batch_count()});
   return plan;
 }
 
@@ -297,20 +334,13 @@ Result<> append_operator_batches(const config::ClusterConfig& config,
   FENCELINE_RETURN_IF_ERROR(machine.validate_format());
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));
   plan.start = builder.make_checkpoint({generation.first_term, 1});
+  plan.access_list = machine.get_access().list;
+  plan.format = machine.get_format_version();
   plan.report.batch_count = builder.get_batch_count();
   return {};
 }
 
 namespace {
-
-bool has_member_majority(const SurvivingHistory& history, const GenerationPlan& plan,
-                         const config::ClusterConfig& config) {
-  const auto is_member = [&](const Result<NodeSource>& node) {
-    return node && can_enter_generation(*node, plan.generation.statement);
-  };
-  return std::ranges::count_if(history.get_sources(), is_member) >=
-         config.get_quorums().memory_majority;
-}
 
 // It counts the slots that the plan drops.
 uint64_t get_last_stored_slot(const GenerationPlan& plan) {
@@ -323,22 +353,11 @@ bool has_readable_slot(const GenerationPlan& plan) {
 
 }  // namespace
 
-Result<std::optional<UnprovenTail>> find_unproven_tail(SurvivingHistory& history,
-                                                       const PlanOptions& options) {
-  CheckpointBuilder builder(options.config);
-  FENCELINE_RETURN_IF_ERROR(builder.restore_checkpoint(
-      history.read_checkpoint(history.get_newest_checkpoint().batch_count)));
-  std::vector<Bytes> decided_batches;
-  return replay_decided_history(history, options, builder, decided_batches)
-      .and_then([&](const std::vector<Bytes>& batches) {
-        return make_unproven_tail(history, options.config, builder, batches);
-      });
-}
-
 Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOptions& options) {
-  Result<GenerationPlan> plan = plan_from_checkpoint(
-      history, history.read_checkpoint(history.get_newest_checkpoint().batch_count), options);
-  if (!plan || plan->report.last_kept_slot == 0 || has_readable_slot(*plan)) {
+  Result<GenerationPlan> plan =
+      plan_from_checkpoint(history, history.read_checkpoint(UINT64_MAX), options);
+  if (!plan || plan->report.last_kept_slot == 0 || has_readable_slot(*plan) ||
+      !plan->unproven_ranges.empty() || options.requested_end) {
     return plan;
   }
   // No slot follows the lost batches. If they held none either, a history that ends before them
@@ -351,7 +370,7 @@ Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOpti
   FENCELINE_RETURN_IF_ERROR(earlier);
   if (get_last_stored_slot(*earlier) == plan->report.last_kept_slot &&
       earlier->kept_registry_number == plan->kept_registry_number && has_readable_slot(*earlier) &&
-      has_member_majority(history, *earlier, options.config)) {
+      history.check_member_majority(earlier->generation.statement)) {
     return earlier;
   }
   return plan;

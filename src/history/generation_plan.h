@@ -1,14 +1,14 @@
-// Computes a new history generation from the memory nodes: the history that it keeps, the
+// Computes a new history generation after a loss: the history that it keeps, the
 // operator's batches that follow, and its first checkpoint. It changes no node.
 //
 // Limit: the batches after the newest checkpoint are held in RAM.
 // Thread: any. The function blocks.
 #pragma once
 
-#include "archive/objects.h"
 #include "history/checkpoint_builder.h"
 #include "history/cluster_snapshot.h"
 #include "history/operator_log.h"
+#include "history/requested_end.h"
 #include "history/surviving_history.h"
 #include "history/unproven_tail.h"
 
@@ -26,27 +26,27 @@ struct GenerationPlan {
   LoadedCheckpoint start;
   // That of the kept history, before the operator's batches.
   uint64_t kept_registry_number = 0;
-  // Whether the plan keeps it or drops it.
+  // Whether the plan keeps them or drops them: at the end of the history, and before lost ranges.
   std::optional<UnprovenTail> unproven_tail;
+  std::vector<UnprovenTail> unproven_ranges;
+  // Those of the log at `start`.
+  config::SignedAccessList access_list;
+  FormatLevel format = wire::kBaseFormat;
   LossReport report;
 };
-
-// Returns the decided batches of a generation after a position, from outside the memory nodes.
-using TailSource =
-    std::function<Result<std::vector<Bytes>>(const config::SignedGeneration&, archive::Position)>;
 
 struct PlanOptions {
   const config::ClusterConfig& config;
   const crypto::PrivateKey& operator_key;
   const OperatorLog& log;
   uint64_t number = 0;
-  // As in AcceptLossOptions.
+  // As in PlannerOptions.
   bool can_skip_unreadable_data = false;
   bool should_drop_unproven_tail = false;
+  bool should_keep_unproven_ranges = false;
+  std::optional<RequestedEnd> requested_end;
   // Opens a snapshot of the given nodes, which outlives the call.
   std::function<Result<ClusterSnapshot>&(learner::NodeSet)> take_snapshot;
-  // Optional.
-  TailSource read_mirrored_tail;
 };
 
 // Generation `number` of the membership of `config`, which keeps the prefix `kept` of `parent`. It
@@ -64,10 +64,6 @@ struct PlanOptions {
                                                const crypto::PrivateKey& operator_key,
                                                const OperatorLog& log, BatchSource& history,
                                                CheckpointBuilder& builder, GenerationPlan& plan);
-
-// The first step of plan_generation alone. It reads no batch below the newest checkpoint.
-[[nodiscard]] Result<std::optional<UnprovenTail>> find_unproven_tail(SurvivingHistory& history,
-                                                                     const PlanOptions& options);
 
 [[nodiscard]] Result<GenerationPlan> plan_generation(SurvivingHistory& history,
                                                      const PlanOptions& options);

@@ -190,6 +190,18 @@ Result<memory::PackedRegisters> NodeReader::read_history(uint64_t first_batch, u
   return reply->batches;
 }
 
+Result<memory::PackedRegisters> NodeReader::read_retired_batches(uint64_t first_batch,
+                                                                 uint64_t end_batch) {
+  // A node of release 0.4.0 reads its history instead, which holds only decided batches.
+  const auto reply = request_reply<memory::HistoryReply>(
+      memory::HistoryRequest{.request_id = ++stream_request_id_,
+                             .first_batch = first_batch,
+                             .end_batch = end_batch,
+                             .should_show_withheld_logs = true});
+  FENCELINE_RETURN_IF_ERROR(reply);
+  return check_status(reply->status).map([&] { return reply->batches; });
+}
+
 Result<memory::LogRun> NodeReader::read_registers(Epoch epoch, uint64_t first_index,
                                                   uint64_t end_index) {
   const auto reply = read_stream<memory::ReadReply>(

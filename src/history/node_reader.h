@@ -48,6 +48,9 @@ class NodeReader {
   // These return at least one value. The result is valid until the next call.
   [[nodiscard]] Result<memory::PackedRegisters> read_history(uint64_t first_batch,
                                                              uint64_t end_batch);
+  // From the logs that a checkpoint has retired across a gap. It needs the operator's key.
+  [[nodiscard]] Result<memory::PackedRegisters> read_retired_batches(uint64_t first_batch,
+                                                                     uint64_t end_batch);
   [[nodiscard]] Result<memory::LogRun> read_registers(Epoch epoch, uint64_t first_index,
                                                       uint64_t end_index);
   // Whether read_history of this range would continue a stream, which any other read discards.

@@ -43,25 +43,28 @@ std::optional<FormatLevel> parse_format(const std::filesystem::path& path) {
 }  // namespace
 
 void OperatorLog::add_record(const OperatorRecord& record) {
-  std::visit(Overloaded{[&](const config::SignedRegistryChange& change) {
-                          changes[change.statement.number] = change;
-                        },
-                        [&](const config::SignedGeneration& generation) {
-                          generations[generation.statement.number] = generation.statement;
-                          generation_signatures[generation.statement.number] = generation.signature;
-                        },
-                        [&](const SignedLossReport& report) {
-                          reports[report.statement.generation] = report.statement;
-                        },
-                        [&](const migration::SignedLossReportVersion1& report) {
-                          reports[report.statement.generation] =
-                              report.statement.convert_to<LossReport>();
-                        },
-                        [&](const SignedLogBaseline& /*baseline*/) { has_baseline = true; },
-                        [&](const SignedRetentionChange& change) {
-                          retention_number = std::max(retention_number, change.statement.number);
-                        }},
-             record);
+  std::visit(
+      Overloaded{[&](const config::SignedRegistryChange& change) {
+                   changes[change.statement.number] = change;
+                 },
+                 [&](const config::SignedGeneration& generation) {
+                   generations[generation.statement.number] = generation.statement;
+                   generation_signatures[generation.statement.number] = generation.signature;
+                 },
+                 [&](const SignedLossReport& report) {
+                   reports[report.statement.generation] = report.statement;
+                 },
+                 [&](const migration::SignedLossReportVersion1& report) {
+                   reports[report.statement.generation] = report.statement.convert_to<LossReport>();
+                 },
+                 [&](const SignedLogBaseline& baseline) {
+                   has_baseline = true;
+                   baseline_number = std::max(baseline_number, baseline.statement.registry_number);
+                 },
+                 [&](const SignedRetentionChange& change) {
+                   retention_number = std::max(retention_number, change.statement.number);
+                 }},
+      record);
 }
 
 Result<OperatorLog> load_operator_log(const std::filesystem::path& cluster_directory,

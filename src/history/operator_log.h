@@ -47,7 +47,13 @@ struct OperatorLog {
   // The highest RetentionChange::number, or 0.
   uint32_t retention_number = 0;
   bool has_baseline = false;
+  // The highest LogBaseline::registry_number.
+  uint64_t baseline_number = 0;
 
+  // The last registry change that the log accounts for, or 0.
+  [[nodiscard]] uint64_t get_registry_number() const {
+    return std::max(baseline_number, changes.empty() ? 0 : changes.rbegin()->first);
+  }
   void add_record(const OperatorRecord& record);
 };
 

@@ -9,7 +9,6 @@
 #include "history/operator_settings.h"
 #include "history/retained_history.h"
 #include "history/standby_history.h"
-#include "history/unplanned_history.h"
 #include "memory/protocol/standby_protocol.h"
 
 namespace fenceline::history {
@@ -26,8 +25,8 @@ struct CopyRound {
   Duration duration{};
 };
 
-// As a BatchSource, it serves the batches of the standby's mirrors, then those of the old site's
-// memory nodes, and then the tail of `unplanned_`.
+// As a BatchSource, it serves the batches of the standby's mirrors, and then those of the old
+// site's memory nodes.
 class Promotion final : private BatchSource {
  public:
   Promotion(const PromotionOptions& options, const config::ClusterConfig& site, SiteNodes& nodes)
@@ -40,8 +39,8 @@ class Promotion final : private BatchSource {
 
   Result<config::Generation> start_generation() {
     FENCELINE_RETURN_IF_ERROR(check_old_site("nothing was changed"));
-    FENCELINE_RETURN_IF_ERROR(options_.can_use_incomplete_log ? Result<>()
-                                                              : check_log_baseline(options_.log));
+    FENCELINE_RETURN_IF_ERROR(
+        options_.planner.can_use_incomplete_log ? Result<>() : check_log_baseline(options_.log));
     FENCELINE_RETURN_IF_ERROR(open_mirrors());
     const Result<uint64_t> number = config::choose_generation_number(
         site_,
@@ -50,15 +49,14 @@ class Promotion final : private BatchSource {
         options_.now);
     FENCELINE_RETURN_IF_ERROR(number);
     number_ = *number;
+    FENCELINE_RETURN_IF_ERROR(has_recovery_base() ? Result<>() : get_planner().check_plan(number_));
     return seal_standby_nodes()
-        .and_then([&] { return copy_checkpoint(); })
+        .and_then([&] { return has_recovery_base() ? copy_checkpoint() : Result<>(); })
         .and_then([&] { return prepare_stop(); })
         .and_then([&] { return stop_old_site(); })
-        .and_then([&] { return copy_last_batches(); })
-        .and_then([&] { return plan_promotion(); })
-        .and_then([&](const GenerationPlan& plan) {
-          return copy_operator_batches(plan).and_then([&] { return enter_generation(plan); });
-        })
+        .and_then(
+            [&] { return has_recovery_base() ? copy_recovery_base() : copy_surviving_history(); })
+        .and_then([&](const GenerationPlan& plan) { return enter_generation(plan); })
         .map_error([&](const Error& error) {
           return Error{error.code, error.message + describe_effect()};
         });
@@ -151,8 +149,7 @@ class Promotion final : private BatchSource {
   }
 
   Result<> copy_checkpoint() {
-    Result<LoadedCheckpoint> base = has_recovery_base() ? retained_.copy_missing_history(number_)
-                                                        : mirrors_.read_checkpoint(UINT64_MAX);
+    Result<LoadedCheckpoint> base = retained_.copy_missing_history(number_);
     FENCELINE_RETURN_IF_ERROR(base);
     base_ = std::move(*base);
     FENCELINE_RETURN_IF_ERROR(builder_.restore_checkpoint(base_));
@@ -177,9 +174,9 @@ class Promotion final : private BatchSource {
 
   // Copies up to `end_batch`, and beyond it what the mirrors hold.
   Result<> copy_batches(uint64_t end_batch) {
-    return visit_stored_batches(builder_.get_batch_count(),
-                                std::max(end_batch, mirrors_.get_batch_count()),
-                                std::bind_front(&Promotion::copy_batch, this));
+    return visit_batches(builder_.get_batch_count(),
+                         std::max(end_batch, mirrors_.get_batch_count()),
+                         std::bind_front(&Promotion::copy_batch, this));
   }
 
   // Checks both sites' quorums and the older history, and copies what has been decided since.
@@ -278,14 +275,56 @@ class Promotion final : private BatchSource {
     return {};
   }
 
+  // The old nodes that have timed out are given up, and cost no second timeout.
+  LossPlanner& get_planner() {
+    if (!planner_) {
+      open_planner_link_ = [this](const config::ClusterConfig& site,
+                                  Principal server) -> Result<std::unique_ptr<NodeLink>> {
+        if (&site == &options_.config && server.role == Role::kMemoryNode) {
+          if (const Result<NodeSource>& node = old_nodes_.get_nodes()[server.index];
+              !node && node.error().code == ErrorCode::kTimeout) {
+            return tl::make_unexpected(node.error());
+          }
+        }
+        return options_.open_link(site, server);
+      };
+      planner_.emplace(LossPlanner::Context{options_.config, site_, options_.operator_key,
+                                            options_.log, options_.planner, open_planner_link_,
+                                            options_.run_tasks});
+    }
+    return *planner_;
+  }
+
+  Result<GenerationPlan> copy_surviving_history() {
+    std::ignore = warn_of_earlier_promotion();
+    return get_planner().copy_plan(number_, nodes_.get_step_runner(), "nothing was promoted");
+  }
+
+  // The old site's nodes can have become complete only with the seal, so that no copy has started.
+  Result<GenerationPlan> copy_recovery_base() {
+    FENCELINE_RETURN_IF_ERROR(copier_ ? Result<>() : copy_checkpoint());
+    FENCELINE_RETURN_IF_ERROR(copy_last_batches());
+    Result<GenerationPlan> plan = plan_promotion();
+    FENCELINE_RETURN_IF_ERROR(plan);
+    FENCELINE_RETURN_IF_ERROR(copy_operator_batches(*plan));
+    return plan;
+  }
+
+  // Returns whether an earlier promotion may have traded.
+  [[nodiscard]] bool warn_of_earlier_promotion() const {
+    const config::Generation* earlier =
+        find_possibly_started_promotion(site_, options_.log, nodes_);
+    if (earlier != nullptr) {
+      options_.planner.report_warning(
+          fmt::format("the history is kept without any orders of generation {}, which an earlier "
+                      "promotion has signed",
+                      earlier->number));
+    }
+    return earlier != nullptr;
+  }
+
   Result<> copy_last_batches() {
     FENCELINE_RETURN_IF_ERROR(read_mirror_summaries());
-    if (!has_recovery_base()) {
-      FENCELINE_RETURN_IF_ERROR(
-          mirrors_.visit_batches(builder_.get_batch_count(), mirrors_.get_batch_count(),
-                                 std::bind_front(&Promotion::copy_batch, this)));
-      return unplanned_.copy_batches();
-    }
     const uint64_t end_batch = snapshot_->get_preserved_batch_count();
     if (const uint64_t batch_count =
             std::max(builder_.get_batch_count(), mirrors_.get_batch_count());
@@ -300,14 +339,6 @@ class Promotion final : private BatchSource {
 
   // The fence has stopped the mirrors' retention, so these ranges are final.
   Result<std::vector<config::LostRange>> list_absent_ranges() {
-    if (!has_recovery_base()) {
-      if (mirrors_.count_mirrors() == 0) {
-        return make_error(ErrorCode::kUnavailable, "no mirror of the standby answers:{}",
-                          mirrors_.describe_failures());
-      }
-      return mirrors_.list_missing_ranges(
-          {base_.get_batch_count(), base_.certified.checkpoint.seek_key});
-    }
     Result<std::vector<config::LostRange>> ranges = retained_.list_absent_ranges();
     if (ranges || !checked_ranges_ || mirrors_.count_mirrors() == checked_ranges_->mirror_count) {
       return ranges;
@@ -326,8 +357,7 @@ class Promotion final : private BatchSource {
       const std::vector<config::LostRange>& ranges) const {
     const config::Generation& parent = get_parent().statement;
     const auto parent_report = options_.log.reports.find(parent.number);
-    const uint64_t expired_slot =
-        has_recovery_base() ? retained_.get_last_expired_slot() : UINT64_MAX;
+    const uint64_t expired_slot = retained_.get_last_expired_slot();
     uint64_t last_slot =
         parent_report == options_.log.reports.end() ? 0 : parent_report->second.last_expired_slot;
     for (const config::LostRange& range : ranges) {
@@ -350,13 +380,7 @@ class Promotion final : private BatchSource {
                             {parent.number, builder_.get_batch_count(), last_slot}, options_.log);
     store_lost_ranges(ranges, generation);
     // Consumers cannot tell two continuations of one lineage apart.
-    const config::Generation* earlier =
-        find_possibly_started_promotion(site_, options_.log, nodes_);
-    const bool is_lossless = earlier == nullptr && has_recovery_base();
-    if (earlier != nullptr) {
-      options_.report_warning(fmt::format(
-          "any orders of generation {}, which an earlier promotion has signed", earlier->number));
-    }
+    const bool is_lossless = !warn_of_earlier_promotion();
     if (is_lossless) {
       config::mark_lossless(generation, parent);
     }
@@ -383,9 +407,9 @@ class Promotion final : private BatchSource {
     return copier_->flush_batches();
   }
 
-  Result<> copy_settings() {
+  Result<> copy_settings(const GenerationPlan& plan) {
     OperatorSettings settings(options_.config, options_.log);
-    settings.add_access_list(builder_.get_machine().get_access().list);
+    settings.add_access_list(plan.access_list);
     if (!settings.read_old_site(old_nodes_, has_recovery_base())) {
       options_.report_progress(fmt::format(
           "warning: no intact majority of the old site shows a confirmed retention rule, so site "
@@ -396,10 +420,9 @@ class Promotion final : private BatchSource {
   }
 
   Result<config::Generation> enter_generation(const GenerationPlan& plan) {
-    FENCELINE_RETURN_IF_ERROR(copy_settings());
-    if (const FormatLevel format = builder_.get_machine().get_format_version();
-        format > wire::kBaseFormat) {
-      FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({config::ActivateFormat{format}}));
+    FENCELINE_RETURN_IF_ERROR(copy_settings(plan));
+    if (plan.format > wire::kBaseFormat) {
+      FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({config::ActivateFormat{plan.format}}));
     }
     FENCELINE_RETURN_IF_ERROR(save_plan(plan, site_, options_.operator_key, options_.save_record));
     FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({memory::EnterGeneration{
@@ -409,8 +432,7 @@ class Promotion final : private BatchSource {
 
   LoadedCheckpoint read_checkpoint(uint64_t max_batch_count) override {
     LoadedCheckpoint mirrored = mirrors_.read_checkpoint(max_batch_count);
-    if (!snapshot_ ||
-        (mirrored.get_batch_count() > 0 && max_batch_count <= mirrors_.get_batch_count())) {
+    if (mirrored.get_batch_count() > 0 && max_batch_count <= mirrors_.get_batch_count()) {
       return mirrored;
     }
     Result<LoadedCheckpoint> stored =
@@ -421,23 +443,9 @@ class Promotion final : private BatchSource {
                : std::move(mirrored);
   }
 
+  // The mirrors are closer. The old nodes continue where those end or fail.
   Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
                          const BatchVisitor& visit) override {
-    const uint64_t first_tail_batch = unplanned_.get_first_tail_batch();
-    const uint64_t stored_end = std::max(first_batch, std::min(end_batch, first_tail_batch));
-    FENCELINE_RETURN_IF_ERROR(visit_stored_batches(first_batch, stored_end, visit));
-    for (uint64_t batch = stored_end; batch < end_batch; ++batch) {
-      FENCELINE_RETURN_IF_ERROR(visit(unplanned_.get_tail().at(batch - first_tail_batch)));
-    }
-    return {};
-  }
-
-  // The mirrors are closer. The old nodes continue where those end or fail.
-  Result<> visit_stored_batches(uint64_t first_batch, uint64_t end_batch,
-                                const BatchVisitor& visit) {
-    if (!snapshot_) {
-      return mirrors_.visit_batches(first_batch, end_batch, visit);
-    }
     Result<> visited;
     const Result<> mirrored = mirrors_.visit_batches(
         first_batch, std::min(end_batch, mirrors_.get_batch_count()), [&](ByteView batch) {
@@ -474,8 +482,9 @@ class Promotion final : private BatchSource {
   LoadedCheckpoint base_;
   CheckpointBuilder builder_;
   std::optional<BatchCopier> copier_;
-  UnplannedHistory unplanned_{{options_, snapshot_, mirrors_, nodes_, builder_,
-                               std::bind_front(&Promotion::copy_batch, this)}};
+  // Only without a recovery base.
+  LinkOpener open_planner_link_;
+  std::optional<LossPlanner> planner_;
 };
 
 }  // namespace

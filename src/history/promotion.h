@@ -9,13 +9,13 @@
 //   enter   One record makes each of them vote.
 //
 // Invariants: a promotion is lossless only if it keeps the recovery base of a sealed majority of
-// the old site, and then all of that is shared. Otherwise it keeps only decided batches. Directly
-// before a trading site is sealed, the standby has its quorums, holds all that this site retains,
-// and has caught up with it. After a failure at any step, the operator repeats the whole procedure.
-// Thread: any. The function blocks.
+// the old site, and then all of that is shared. Otherwise LossPlanner chooses the history, and
+// copies it after the stop. Directly before a trading site is sealed, the standby has its quorums,
+// holds all that this site retains, and has caught up with it. After a failure at any step, the
+// operator repeats the whole procedure. Thread: any. The function blocks.
 #pragma once
 
-#include "history/generation_plan.h"
+#include "history/loss_planner.h"
 #include "history/site_nodes.h"
 
 namespace fenceline::history {
@@ -28,9 +28,8 @@ struct PromotionOptions {
   WallTime now;
   // Whether to continue without an intact majority of the old site, and give up what only it holds.
   bool is_old_site_stopped = false;
-  // These two are as in AcceptLossOptions.
-  bool can_use_incomplete_log = false;
-  bool can_skip_unreadable_data = false;
+  // A planned promotion uses only the two flags that start with `can_`, and the warnings.
+  PlannerOptions planner;
   // Whether to seal the old site although the copy has not caught up with it.
   bool can_pause_long = false;
   LinkOpener open_link;
@@ -41,12 +40,9 @@ struct PromotionOptions {
   std::function<Result<>()> check_standby = [] { return Result<>(); };
   // Keeps the old site from voting after a restart. The argument says whether it is sealed.
   std::function<Result<>(bool)> fence_standby;
-  std::function<void(const std::string&)> report_warning = [](const std::string& /*warning*/) {};
   // Receives a description of each step that can take long.
   std::function<void(const std::string&)> report_progress = [](const std::string& /*step*/) {};
   std::function<TimePoint()> get_time = std::chrono::steady_clock::now;
-  // Optional. Without a recovery base, the kept history continues with its batches.
-  TailSource read_mirrored_tail;
 };
 
 // Returns the generation in which the standby's nodes vote. `save_record` has received its report,

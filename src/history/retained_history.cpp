@@ -216,14 +216,15 @@ Result<> RetainedHistory::skip_range(const config::LostRange& range, const Error
   const std::string slots =
       fmt::format("slots {} to {}", std::max(range.begin.last_slot, last_expired_slot_) + 1,
                   range.end.last_slot);
-  if (!options_.can_skip_unreadable_data) {
+  if (!options_.planner.can_skip_unreadable_data) {
     return make_error(ErrorCode::kUnavailable,
                       "the old site retains {}, which no mirror of the standby that answers holds, "
                       "and which cannot be copied ({}). Start the servers that hold them, and "
                       "repeat the command; or give them up with --skip-unreadable-data{}",
                       slots, error.message, mirrors_.describe_failures());
   }
-  options_.report_warning(fmt::format("{}: {}", slots, error.message));
+  options_.planner.report_warning(
+      fmt::format("the history is kept without {}: {}", slots, error.message));
   abandoned_ranges_.push_back({range.begin, range.end});
   return {};
 }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "history/promotion.h"
+#include "history/standby_history.h"
 
 namespace fenceline::history {
 

@@ -8,14 +8,6 @@ namespace {
 // A running cluster can trim a tail before the snapshot has checked it.
 constexpr int kMaxSnapshotAttemptCount = 10;
 
-NodeSources make_unopened_nodes(size_t count) {
-  NodeSources nodes;
-  while (nodes.size() < count) {
-    nodes.emplace_back(make_error(ErrorCode::kUnavailable, "it did not answer"));
-  }
-  return nodes;
-}
-
 Result<NodeSource> prepare_for_snapshot(NodeSource node, bool must_be_sealed) {
   if (is_sealed(node)) {
     const std::optional<memory::SealedVote>& vote = get_generation_state(node).sealed_vote;
@@ -41,12 +33,6 @@ Result<NodeSource> prepare_for_snapshot(NodeSource node, bool must_be_sealed) {
 
 }  // namespace
 
-void run_in_sequence(size_t count, const std::function<void(size_t)>& task) {
-  for (size_t index = 0; index < count; ++index) {
-    task(index);
-  }
-}
-
 SiteNodes::SiteNodes(const config::ClusterConfig& config, const LinkOpener& open_link,
                      const TaskRunner& run_tasks)
     : config_(config),
@@ -69,6 +55,13 @@ void SiteNodes::run_step(const std::function<Result<>(NodeSource&)>& step) {
       nodes_[index] = tl::make_unexpected(result.error());
     }
   });
+}
+
+StepRunner SiteNodes::get_step_runner() {
+  return [this](const std::function<Result<>(NodeSource&)>& step) {
+    run_step(step);
+    return require_majority();
+  };
 }
 
 Result<> SiteNodes::command_majority(const memory::OperatorRequest& request) {

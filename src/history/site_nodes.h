@@ -7,16 +7,6 @@
 
 namespace fenceline::history {
 
-// Opens a further link with the operator's identity, to a server of the site that the
-// configuration describes.
-using LinkOpener =
-    std::function<Result<std::unique_ptr<NodeLink>>(const config::ClusterConfig&, Principal)>;
-// Calls the task with each index below the count, in any threads, and waits for all calls.
-using TaskRunner = std::function<void(size_t, const std::function<void(size_t)>&)>;
-
-// A TaskRunner that uses the caller's thread.
-void run_in_sequence(size_t count, const std::function<void(size_t)>& task);
-
 [[nodiscard]] inline const memory::GenerationState& get_generation_state(const NodeSource& node) {
   return node.reader.get_generation_report().generation;
 }
@@ -36,6 +26,8 @@ class SiteNodes {
 
   // A node for which `step` fails takes no further part.
   void run_step(const std::function<Result<>(NodeSource&)>& step);
+  // It refers to this object.
+  [[nodiscard]] StepRunner get_step_runner();
   // Fails unless a majority remains.
   [[nodiscard]] Result<> command_majority(const memory::OperatorRequest& request);
 

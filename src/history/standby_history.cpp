@@ -5,7 +5,7 @@
 namespace fenceline::history {
 namespace {
 
-Result<memory::HistorySummary> read_summary(NodeLink& link) {
+Result<memory::HistorySummary> exchange_summary(NodeLink& link) {
   FENCELINE_RETURN_IF_ERROR(link.send_message(memory::HistorySummaryRequest{}));
   // The rest of an abandoned read can precede the reply.
   while (true) {
@@ -20,6 +20,31 @@ Result<memory::HistorySummary> read_summary(NodeLink& link) {
 
 }  // namespace
 
+// A mirror closes its links when its source changes, so the first attempt may fail.
+Result<memory::HistorySummary> read_history_summary(NodeLink& link) {
+  const Result<memory::HistorySummary> summary = exchange_summary(link);
+  return summary ? summary : exchange_summary(link);
+}
+
+std::vector<config::LostRange> list_gaps(std::vector<memory::StoredRange> stored,
+                                         config::SurvivingOrigin end) {
+  std::erase_if(stored, [&](const memory::StoredRange& range) {
+    return range.begin.batch_count >= std::min(range.end.batch_count, end.batch_count);
+  });
+  stored.push_back({end, end});
+  std::ranges::sort(stored, {},
+                    [](const memory::StoredRange& range) { return range.begin.batch_count; });
+  std::vector<config::LostRange> missing;
+  config::SurvivingOrigin stored_end;
+  for (const memory::StoredRange& range : stored) {
+    if (range.begin.batch_count > stored_end.batch_count) {
+      missing.push_back({stored_end, range.begin});
+    }
+    stored_end = range.end.batch_count > stored_end.batch_count ? range.end : stored_end;
+  }
+  return missing;
+}
+
 void StandbyHistory::add_mirror(MirrorId id, Result<std::unique_ptr<NodeLink>> link) {
   if (link) {
     NodeLink* const connection = link->get();
@@ -31,11 +56,7 @@ void StandbyHistory::add_mirror(MirrorId id, Result<std::unique_ptr<NodeLink>> l
 
 void StandbyHistory::read_summaries() {
   for (auto& [id, mirror] : mirrors_) {
-    // A mirror closes its links when its source changes, so the first attempt may fail.
-    Result<memory::HistorySummary> summary = read_summary(*mirror.link);
-    if (!summary) {
-      summary = read_summary(*mirror.link);
-    }
+    Result<memory::HistorySummary> summary = read_history_summary(*mirror.link);
     if (summary) {
       mirror.summary = std::move(*summary);
     } else {
@@ -84,10 +105,6 @@ uint64_t StandbyHistory::get_batch_count() const {
 
 std::vector<config::LostRange> StandbyHistory::list_missing_ranges(
     config::SurvivingOrigin end, std::vector<memory::StoredRange> stored) const {
-  std::erase_if(stored, [&](const memory::StoredRange& range) {
-    return range.begin.batch_count >= std::min(range.end.batch_count, end.batch_count);
-  });
-  stored.push_back({end, end});
   for (const auto& [id, mirror] : mirrors_) {
     const config::SharedPrefix shared =
         generation_.statement.get_shared_prefix(mirror.summary.generation.statement.number);
@@ -101,22 +118,10 @@ std::vector<config::LostRange> StandbyHistory::list_missing_ranges(
       if (range.end.batch_count > shared.batch_count) {
         range.end = {shared.batch_count, shared.last_slot};
       }
-      if (range.begin.batch_count < std::min(range.end.batch_count, end.batch_count)) {
-        stored.push_back(range);
-      }
+      stored.push_back(range);
     }
   }
-  std::ranges::sort(stored, {},
-                    [](const memory::StoredRange& range) { return range.begin.batch_count; });
-  std::vector<config::LostRange> missing;
-  config::SurvivingOrigin stored_end;
-  for (const memory::StoredRange& range : stored) {
-    if (range.begin.batch_count > stored_end.batch_count) {
-      missing.push_back({stored_end, range.begin});
-    }
-    stored_end = range.end.batch_count > stored_end.batch_count ? range.end : stored_end;
-  }
-  return missing;
+  return list_gaps(std::move(stored), end);
 }
 
 LoadedCheckpoint StandbyHistory::read_checkpoint(uint64_t max_batch_count) {

@@ -1,5 +1,4 @@
-// The decided history that the mirrors of a standby site hold together, for promote, and for an
-// accept-loss after it.
+// The decided history that the mirrors of a standby site hold together, for promote.
 //
 // Invariant: it returns only checkpoints and batches of get_generation(). A mirror of an earlier
 // generation supplies the shared prefix.
@@ -12,6 +11,12 @@
 #include "memory/protocol/history_summary.h"
 
 namespace fenceline::history {
+
+// Asks a mirror what it holds, which binds `link` to the mirror's generation.
+[[nodiscard]] Result<memory::HistorySummary> read_history_summary(NodeLink& link);
+// The batches before `end` that are in no range of `stored`.
+[[nodiscard]] std::vector<config::LostRange> list_gaps(std::vector<memory::StoredRange> stored,
+                                                       config::SurvivingOrigin end);
 
 class StandbyHistory final : public BatchSource {
  public:

@@ -4,8 +4,28 @@
 #include "client/subscriber/stream_decoder.h"
 #include "crypto/aead.h"
 #include "history/checkpoints.h"
+#include "history/state_replay.h"
 
 namespace fenceline::history {
+
+Result<std::optional<UnprovenTail>> make_unproven_tail(const config::ClusterConfig& config,
+                                                       uint64_t generation,
+                                                       const CheckpointBuilder& builder,
+                                                       const std::vector<Bytes>& batches,
+                                                       uint64_t max_slot) {
+  UnprovenTail tail{generation, builder.make_checkpoint({})};
+  StateReplay replay(config);
+  FENCELINE_RETURN_IF_ERROR(replay.restore_checkpoint(tail.base));
+  for (const Bytes& batch : batches) {
+    replay.apply_batch(batch);
+    if (replay.get_state().get_last_slot() > max_slot) {
+      break;
+    }
+    tail.batches.push_back(batch);
+    tail.last_slot = replay.get_state().get_last_slot();
+  }
+  return tail.last_slot < tail.get_first_slot() ? std::nullopt : std::optional(std::move(tail));
+}
 
 Result<> decrypt_orders(const UnprovenTail& tail, const config::ClusterConfig& config,
                         const config::StreamKeyRing& stream_keys,

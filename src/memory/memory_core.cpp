@@ -26,7 +26,8 @@ bool requests_withheld_logs(const Request& request) {
 bool is_permitted(const Request& request, Role role) {
   if (holds_any<OperatorRequest, RetentionQuery>(request) ||
       requests_withheld_logs<WatchRequest>(request) ||
-      requests_withheld_logs<ReadRequest>(request)) {
+      requests_withheld_logs<ReadRequest>(request) ||
+      requests_withheld_logs<HistoryRequest>(request)) {
     return role == Role::kOperator;
   }
   if (holds_any<ArchiveHold, StandbyContacts>(request)) {
@@ -386,8 +387,16 @@ void MemoryCore::run_maintenance() {
 void MemoryCore::maintain_history() {
   holds_.apply_holds();
   retention_.update_origin();
-  if (state_->get_history().get_gaps().empty() || exchange_.is_history_replicated()) {
+  if (state_->get_history().get_gaps().empty()) {
     state_->get_resolver().release_logs();
+  } else if (exchange_.is_history_replicated()) {
+    // A restart replays all records since the oldest retired log, and retention frees none of them.
+    const storage::Store& store = state_->get_store();
+    const storage::Position position = store.get_append_position();
+    const uint64_t max_bytes = store.get_fault() == storage::DiskFault::kNone
+                                   ? context_.config.tuning.region_window_bytes
+                                   : 0;
+    state_->get_resolver().release_replicated_logs(position - std::min(position, max_bytes));
   }
 }
 

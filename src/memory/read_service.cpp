@@ -316,7 +316,9 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
 void ReadService::serve_request(wire::LinkId link, const HistoryRequest& request) {
   const HistoryIndex& history = context_.state.get_history();
   const std::optional<Extent> extent = history.locate_batch(request.first_batch);
-  if (request.first_batch < history.get_origin().batch_count) {
+  if (request.should_show_withheld_logs) {
+    read_retired_batches(link, request);
+  } else if (request.first_batch < history.get_origin().batch_count) {
     send_status(link, request, ReadStatus::kOutOfRetention);
   } else if (!extent) {
     send_status(link, request, get_missing_status(history.get_lost_history(), request));
@@ -343,6 +345,22 @@ void ReadService::serve_request(wire::LinkId link, const HistoryRequest& request
         std::clamp<size_t>(request.max_bytes, kSmallReadBytes, max_read_bytes),
         make_disk_callback(link, request, send_reply));
   }
+}
+
+void ReadService::read_retired_batches(wire::LinkId link, const HistoryRequest& request) {
+  const std::optional<Extent> extent = context_.state.get_resolver().locate_retired_batches(
+      {request.first_batch, request.end_batch},
+      context_.state.get_generation().current.statement.first_term);
+  if (!extent) {
+    send_status(link, request, ReadStatus::kUnavailable);
+    return;
+  }
+  const auto send_reply = [this, link, request](const ValueRun& run) {
+    context_.host.send(
+        link, HistoryReply{request.request_id, ReadStatus::kOk, request.first_batch, run.values});
+  };
+  context_.reader.read_values(extent->location, extent->batches.get_count(), kMaxRunBytes,
+                              make_disk_callback(link, request, send_reply));
 }
 
 void ReadService::send_batches(wire::LinkId link, HistoryRequest request, const ValueRun& run) {

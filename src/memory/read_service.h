@@ -60,6 +60,7 @@ class ReadService {
   void send_registers(wire::LinkId link, ReadRequest request, const LogRun& run, bool is_end);
   void read_evicted_registers(wire::LinkId link, const ReadRequest& request, const LogRegion& log,
                               const LogRun& run);
+  void read_retired_batches(wire::LinkId link, const HistoryRequest& request);
   void send_batches(wire::LinkId link, HistoryRequest request, const ValueRun& run);
   // Each of these answers without data.
   void send_status(wire::LinkId link, const ReadRequest& request, ReadStatus status);

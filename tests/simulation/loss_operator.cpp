@@ -64,10 +64,10 @@ uint64_t accept_loss_with_fault(Simulation& simulation, LossOperator& loss_opera
 
 }  // namespace
 
-std::unique_ptr<history::NodeLink> LossOperator::open_link(MemoryNodeId id) {
+std::unique_ptr<history::NodeLink> LossOperator::open_link(Principal server) {
   return std::make_unique<SimulatedLink>(simulation_,
-                                         simulation_.add_scripted_peer(kOperatorPrincipal),
-                                         to_principal(id), [this](ByteView frame) {
+                                         simulation_.add_scripted_peer(kOperatorPrincipal), server,
+                                         [this](ByteView frame) {
                                            frame_hook_();
                                            if (frame.front() == memory::OperatorRequest::kType) {
                                              count_effect();
@@ -116,20 +116,24 @@ Result<std::optional<history::LossReport>> LossOperator::accept_loss(bool can_om
     unproven_tail_ = tail;
     return Result<std::string>("dropped");
   };
+  const history::PlannerOptions planner{.skipped_sources = skipped_sources_,
+                                        .can_skip_unreadable_data = can_skip_unreadable_data_,
+                                        .can_use_incomplete_log = true,
+                                        .unproven_action = unproven_action_,
+                                        .list_unproven_orders = list_unproven_orders,
+                                        .save_dropped_orders = save_dropped_orders};
   effect_count_ = 0;
   try {
-    return history::accept_loss({.config = simulation_.get_config(),
-                                 .operator_key = simulation_.get_key(kOperatorPrincipal),
-                                 .log = log_,
-                                 .now = simulation_.get_subscriber(0).get_wall_time(),
-                                 .can_omit_nodes = can_omit_nodes,
-                                 .can_skip_unreadable_data = can_skip_unreadable_data_,
-                                 .can_use_incomplete_log = true,
-                                 .unproven_action = unproven_action_,
-                                 .list_unproven_orders = list_unproven_orders,
-                                 .save_dropped_orders = save_dropped_orders,
-                                 .open_link = std::bind_front(&LossOperator::open_link, this),
-                                 .save_record = save_record});
+    return history::accept_loss(
+        {.config = simulation_.get_config(),
+         .operator_key = simulation_.get_key(kOperatorPrincipal),
+         .log = log_,
+         .now = simulation_.get_subscriber(0).get_wall_time(),
+         .can_omit_nodes = can_omit_nodes,
+         .planner = planner,
+         .open_link = [this](const config::ClusterConfig& /*site*/,
+                             Principal server) { return open_link(server); },
+         .save_record = save_record});
   } catch (const Interruption&) {
     return make_error(ErrorCode::kTimeout, "interrupted after {} effects", effect_limit_);
   }

@@ -18,13 +18,18 @@ class LossOperator {
   // Each later accept_loss is killed after `effect_count` commands to nodes and logged records.
   void set_effect_limit(uint64_t effect_count) { effect_limit_ = effect_count; }
   void skip_unreadable_data() { can_skip_unreadable_data_ = true; }
+  // By default accept_loss gives up all mirrors and archives.
+  void set_skipped_sources(const history::SkippedSources& sources) { skipped_sources_ = sources; }
   void set_unproven_action(history::UnprovenAction action) { unproven_action_ = action; }
   // The last tail that accept_loss has listed or saved.
   [[nodiscard]] const std::optional<history::UnprovenTail>& get_unproven_tail() const {
     return unproven_tail_;
   }
 
-  [[nodiscard]] std::unique_ptr<history::NodeLink> open_link(MemoryNodeId id);
+  [[nodiscard]] std::unique_ptr<history::NodeLink> open_link(Principal server);
+  [[nodiscard]] std::unique_ptr<history::NodeLink> open_link(MemoryNodeId id) {
+    return open_link(to_principal(id));
+  }
   // `backup` is a snapshot of any node's disk.
   void restore_node(MemoryProcess& node, const SimulatedDisk::Snapshot& backup);
   [[nodiscard]] Result<std::optional<history::LossReport>> accept_loss(bool can_omit_nodes = false);
@@ -41,6 +46,7 @@ class LossOperator {
   std::function<void()> frame_hook_ = [] {};
   uint64_t effect_limit_ = UINT64_MAX;
   uint64_t effect_count_ = 0;
+  history::SkippedSources skipped_sources_{.are_all_skipped = true};
   bool can_skip_unreadable_data_ = false;
   history::UnprovenAction unproven_action_ = history::UnprovenAction::kKeep;
   std::optional<history::UnprovenTail> unproven_tail_;

@@ -110,14 +110,23 @@ Result<config::Generation> PromotionOperator::promote_standby(bool is_old_site_s
     }
     return Result<>();
   };
+  history::SkippedSources skipped_sources;
+  skipped_sources.are_all_skipped = true;
+  const history::PlannerOptions planner{
+      .skipped_sources = skipped_sources,
+      .can_skip_unreadable_data = can_skip_unreadable_data,
+      .can_use_incomplete_log = true,
+      .unproven_action = history::UnprovenAction::kDrop,
+      .save_dropped_orders = [](const history::UnprovenTail& /*tail*/) {
+        return Result<std::string>("dropped");
+      }};
   return history::promote_standby(
       {.config = simulation_.get_config(),
        .operator_key = simulation_.get_key(kOperatorPrincipal),
        .log = log_,
        .now = simulation_.get_subscriber(0).get_wall_time(),
        .is_old_site_stopped = is_old_site_stopped,
-       .can_use_incomplete_log = true,
-       .can_skip_unreadable_data = can_skip_unreadable_data,
+       .planner = planner,
        .open_link = [this](const config::ClusterConfig& site,
                            Principal server) { return open_link(site, server, 1s); },
        .save_record = save_record,

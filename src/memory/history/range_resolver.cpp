@@ -87,6 +87,47 @@ void RangeResolver::release_logs() {
   unresolved_ranges_.clear();
 }
 
+void RangeResolver::release_replicated_logs(storage::Position min_position) {
+  const auto is_old = [&](const LogRegion& log) {
+    const uint64_t length = log.get_length();
+    return length > log.get_base().length &&
+           log.locate_registers(length - 1, length).span.end <= min_position;
+  };
+  if (retired_logs_.size() >= kMaxRetained / 2 || std::ranges::any_of(retired_logs_, is_old)) {
+    drop_newest_logs(retired_logs_.size());
+  }
+  unresolved_ranges_.clear();
+}
+
+std::optional<Extent> RangeResolver::locate_retired_batches(BatchRange batches,
+                                                            uint64_t first_term) const {
+  std::vector<const LogRegion*> logs;
+  for (const LogRegion& log : retired_logs_) {
+    logs.push_back(&log);
+  }
+  std::ranges::sort(logs, std::greater(), &LogRegion::get_epoch);
+  for (const LogRegion* log : logs) {
+    const std::optional<uint64_t> anchor_count =
+        decode_anchor_batch_count(log->get_certificate(), log->get_epoch());
+    if (!anchor_count || log->get_epoch().term < first_term || *anchor_count >= batches.end) {
+      continue;
+    }
+    // Register 0 is the certificate.
+    const BatchRange held{*anchor_count + std::max<uint64_t>(log->get_base().length, 1) - 1,
+                          *anchor_count + log->get_length() - 1};
+    if (held.contains(batches.first) && batches.first < batches.end) {
+      const BatchRange found = batches.intersect(held);
+      return Extent{found, log->locate_registers(found.first - *anchor_count + 1,
+                                                 found.end - *anchor_count + 1)};
+    }
+    // A higher epoch replaces the batches of a lower one.
+    if (!held.is_empty() && held.first > batches.first) {
+      batches.end = std::min(batches.end, held.first);
+    }
+  }
+  return std::nullopt;
+}
+
 ResolverSnapshot RangeResolver::make_snapshot() const {
   ResolverSnapshot snapshot{{}, unresolved_ranges_};
   for (const LogRegion& log : retired_logs_) {

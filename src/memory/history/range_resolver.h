@@ -33,8 +33,11 @@ class RangeResolver {
   void resolve_range(DecidedRange range);
   // Fills gaps likewise, but a log that is not retired adds no unresolved range.
   void resolve_witnessed_ranges(const std::vector<DecidedRange>& ranges);
-  // Call when this node, or each of q others, has all batches below this node's checkpoint.
+  // Call when this node has all batches below its checkpoint.
   void release_logs();
+  // Call when each of q other nodes has them. The logs that end after `min_position` stay while
+  // there are few: if those q disks are lost, they hold the last copy of their batches.
+  void release_replicated_logs(storage::Position min_position);
 
   [[nodiscard]] const std::vector<DecidedRange>& get_unresolved_ranges() const {
     return unresolved_ranges_;
@@ -43,6 +46,11 @@ class RangeResolver {
     return std::max(retired_logs_.size(), unresolved_ranges_.size()) >= kMaxRetained;
   }
   [[nodiscard]] size_t get_retired_log_count() const { return retired_logs_.size(); }
+
+  // The first batches of `batches` in the highest retired log from `first_term` on that holds the
+  // first one. Nothing proves them decided.
+  [[nodiscard]] std::optional<Extent> locate_retired_batches(BatchRange batches,
+                                                             uint64_t first_term) const;
 
   [[nodiscard]] ResolverSnapshot make_snapshot() const;
   // Adds a retired log, into which the caller reloads the registers.

@@ -366,7 +366,11 @@ struct HistoryRequest {
   uint64_t first_batch = 0;
   uint64_t end_batch = 0;
   uint64_t max_bytes = 0;
-  FENCELINE_FIELDS(request_id, first_batch, end_batch, max_bytes)
+  // From the operator: one reply from the logs that a checkpoint has retired across a gap, instead
+  // of the history. Nothing proves those batches decided.
+  bool should_show_withheld_logs = false;
+  FENCELINE_FIELDS(request_id, first_batch, end_batch, max_bytes,
+                   since<8>(should_show_withheld_logs))
 };
 
 // With kOk it holds at least one batch. Any other status ends the request.

@@ -37,6 +37,17 @@ std::optional<LogPrefix> decode_anchor(ByteView certificate) {
   return anchor;
 }
 
+std::optional<uint64_t> decode_anchor_batch_count(ByteView certificate, Epoch epoch) {
+  // The first fields of consensus::Opening, with which a certificate starts.
+  LogPrefix anchor;
+  Epoch opened_epoch;
+  uint64_t batch_count = 0;
+  wire::Reader reader(certificate);
+  const bool is_valid = reader.read(anchor) && reader.read(opened_epoch) &&
+                        reader.read(batch_count) && opened_epoch == epoch;
+  return is_valid ? std::optional(batch_count) : std::nullopt;
+}
+
 std::optional<uint64_t> PackedRegisters::count_registers() const {
   wire::Reader reader(bytes);
   uint64_t count = 0;

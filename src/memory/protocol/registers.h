@@ -40,6 +40,8 @@ struct LogPrefix {
 // trim follows anchors, and reads the epoch and batch count after them. Every later register starts
 // with a uint64 term, which must not exceed the epoch's. A node reads nothing else of any register.
 [[nodiscard]] std::optional<LogPrefix> decode_anchor(ByteView certificate);
+// The batch count at that anchor. Nullopt unless `certificate` opens `epoch`.
+[[nodiscard]] std::optional<uint64_t> decode_anchor_batch_count(ByteView certificate, Epoch epoch);
 
 // A view of consecutive registers, each encoded as a ByteView. Build the bytes with
 // append_register. Iteration is safe on any input and stops at a truncated register.

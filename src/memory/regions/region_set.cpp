@@ -13,14 +13,6 @@ auto* find_replica_echo(Regions& regions, ReplicaId replica) {
   return found == regions.echoes.end() ? nullptr : &*found;
 }
 
-// The first fields of consensus::Opening, with which a certificate starts.
-struct CertificateHeader {
-  LogPrefix anchor;
-  Epoch epoch;
-  uint64_t anchor_batch_count = 0;
-  FENCELINE_FIELDS(anchor, epoch, anchor_batch_count)
-};
-
 // The rule of consensus::find_witnessed_extent. In a fast epoch a correct replica echoes only what
 // it has decided.
 uint64_t find_witnessed_length(const EpochRegions& regions, uint32_t witness_quorum) {
@@ -224,10 +216,10 @@ std::vector<DecidedRange> RegionSet::list_witnessed_ranges(uint64_t first_term) 
                                 ? find_witnessed_length(regions, witness_quorums_[membership])
                                 : 0;
     // One of the witnesses is correct, and has verified the certificate.
-    CertificateHeader header;
-    if (epoch.term >= first_term && length > regions.log.get_base().length &&
-        wire::Reader(regions.log.get_certificate()).read(header) && header.epoch == epoch) {
-      ranges.push_back({regions.log.get_prefix(length), header.anchor_batch_count + length - 1});
+    const std::optional<uint64_t> anchor_count =
+        decode_anchor_batch_count(regions.log.get_certificate(), epoch);
+    if (epoch.term >= first_term && length > regions.log.get_base().length && anchor_count) {
+      ranges.push_back({regions.log.get_prefix(length), *anchor_count + length - 1});
     }
   }
   return ranges;

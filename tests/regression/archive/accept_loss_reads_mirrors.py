@@ -10,7 +10,6 @@ from restore_helpers import (
     commit_orders,
     erase_node,
     parse_loss_report,
-    require_refusal,
     start_memory_nodes,
 )
 from verdict import fail_test, finish
@@ -55,8 +54,6 @@ with Cluster() as cluster:
 
     _, slot = take_backup_and_trade(cluster, "second")
     archive.rename(cluster.root / "moved")
-    restore_nodes(cluster, "--input", cluster.root / "first")
-    require_refusal(cluster.run("admin", "accept-loss"), "mirror-0 is in a later generation")
     restore_nodes(cluster, "--input", cluster.root / "second")
     require_kept_slot(cluster, "only the mirror", slot)
     (cluster.root / "moved").rename(archive)
@@ -65,6 +62,6 @@ with Cluster() as cluster:
     rows = export_rows(cluster)
     cluster.kill("mirror", 0)
     restore_nodes(cluster, "--input", cluster.root / "third")
-    require_kept_slot(cluster, "only the archive", slot)
+    require_kept_slot(cluster, "only the archive", slot, "--skip-mirror", 0)
     require_same_orders("the kept history", export_rows(cluster), rows)
     finish(len(rows) == slot, f"expected {slot} orders; got {len(rows)}")

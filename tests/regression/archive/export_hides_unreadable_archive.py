@@ -48,7 +48,7 @@ with Cluster(tuning=SMALL) as cluster:
     if not wait_until(lambda: "first_slot" in cluster.status()["mirrors"][0], 60):
         fail_setup("the mirror has not restarted")
     if not IS_CONTROL:
-        require_refusal(cluster.run("admin", "accept-loss"), "only in the archive")
+        require_refusal(cluster.run("admin", "accept-loss"), "the archive of mirror-0")
         finish(True, "expected and got two refusals")
     kept_slot = parse_loss_report(run_checked(cluster, "admin", "accept-loss"))[1]
     finish(kept_slot == last_slot, f"expected {last_slot} kept slots; got {kept_slot}")

@@ -10,9 +10,7 @@ from cluster_harness import SMALL, Cluster, get_data_directory, run_checked, wai
 from restore_helpers import (
     commit_orders, corrupt_segment, erase_node, start_memory_nodes, wait_for_stored_slot,
 )
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

@@ -6,9 +6,7 @@ With --control the mirror runs again before `accept-loss`.
 from cluster_harness import SMALL, Cluster, get_memory_states
 from restore_helpers import commit_orders
 from standby_site import StandbySite, wait_for_mirrored_slot
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

@@ -9,10 +9,14 @@ import time
 
 from archive_helpers import parse_rows, start_archiving_mirror, wait_for_archived_slot
 from cluster_harness import SMALL, Cluster, run_checked
-from restore_helpers import commit_orders, erase_node, parse_numbers, start_memory_nodes
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from restore_helpers import (
+    commit_orders,
+    erase_node,
+    parse_numbers,
+    require_refusal,
+    start_memory_nodes,
+)
+from verdict import IS_CONTROL, finish
 
 
 def count_batches() -> int:
@@ -38,6 +42,12 @@ with Cluster(tuning=SMALL) as cluster:
     start_memory_nodes(cluster, range(5))
     cluster.start("mirror", 0)
     time.sleep(3)
+    if not IS_CONTROL:
+        # The refusal says to start the nodes with empty data directories.
+        require_refusal(cluster.run("admin", "accept-loss"), "holds another history")
+        for node_id in range(5):
+            erase_node(cluster, node_id)
+        start_memory_nodes(cluster, range(5))
     print(run_checked(cluster, "admin", "accept-loss").strip())
 
     # Each run adds at least 3 batches, so the new log passes the batch count of the old one.

@@ -37,7 +37,7 @@ with Cluster(tuning=SMALL) as cluster:
         for node_id in range(5):
             run_checked(cluster, "restore", "--id", node_id, "--input", archive, dir=node_directory)
         start_nodes(cluster)
-        print(run_checked(cluster, "admin", "accept-loss").splitlines()[0])
+        print(run_checked(cluster, "admin", "accept-loss", "--skip-mirror", 0).splitlines()[0])
     run_checked(cluster, "admin", "set-retention", "--max-bytes", 3 << 20, "--force")
     last_slot = commit_orders(cluster, 10000)
     time.sleep(3)

@@ -35,7 +35,7 @@ def count_kept_orders(cluster: Cluster, is_archive_only: bool) -> int:
     site.start_servers(stopped_mirrors)
     site.wait_for_mirrors("disconnected")
 
-    site.promote("--old-site-is-stopped")
+    site.promote("--old-site-is-stopped", *(("--skip-mirror", 5) if is_archive_only else ()))
     kept_orders = read_orders(cluster)
     require_prefix(orders, kept_orders)
     site.wait_for_backfill()

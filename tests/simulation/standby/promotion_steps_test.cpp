@@ -79,7 +79,7 @@ TEST(PromotionSteps, PlannedPromotionKeepsWhatOnlyTheRecoveryBaseHolds) {
   sites.expect_promotion_without_loss();
 }
 
-TEST(PromotionSteps, UnplannedPromotionGivesUpTheHistoryAfterAGapOnlyOnRequest) {
+TEST(PromotionSteps, UnplannedPromotionKeepsTheHistoryAfterAGap) {
   Sites sites;
   Simulation& simulation = sites.simulation;
   Process& mirror = *simulation.get_standby_mirrors().front();
@@ -98,11 +98,13 @@ TEST(PromotionSteps, UnplannedPromotionGivesUpTheHistoryAfterAGapOnlyOnRequest) 
   simulation.get_network().disconnect_groups({&mirror}, simulation.get_memory_nodes());
   mirror.start();
 
-  const Result<config::Generation> generation = sites.promoter.promote_standby(true);
-  ASSERT_FALSE(generation);
-  EXPECT_THAT(generation.error().message, HasSubstr("--skip-unreadable-data"));
-  EXPECT_THAT(sites.promoter.get_log().generations, IsEmpty());
-  EXPECT_TRUE(sites.promoter.promote_standby(true, /*can_skip_unreadable_data=*/true));
+  const uint64_t trimmed_slot = simulation.get_memory_node(3).get_metric("trim_slot");
+  const config::Generation generation = sites.promoter.promote_standby(true).value();
+  const history::LossReport& report = sites.promoter.get_log().reports.at(generation.number);
+  EXPECT_GE(report.last_decided_slot, trimmed_slot);
+  EXPECT_GT(report.last_expired_slot, 2 * mirrored_slot);
+  EXPECT_LE(generation.surviving_origin.last_slot, report.last_expired_slot);
+  EXPECT_LT(generation.surviving_origin.last_slot, trimmed_slot);
 }
 
 TEST(PromotionSteps, EmptyNodesAreNoPartOfTheOldSitesMajority) {

@@ -1,9 +1,10 @@
-"""An unplanned promotion gives up what a mirror holds after a gap only with --ignore-mirrors.
+"""An unplanned promotion keeps what a mirror holds after a gap, and reports the gap.
 
 The standby's mirror is down while retention removes the batches that it lacks from mirror-5.
 """
 from cluster_harness import NODES, SMALL, Cluster, run_checked, wait_until
-from restore_helpers import commit_orders, require_refusal
+from promotion_support import read_slots
+from restore_helpers import commit_orders, parse_loss_report, parse_numbers
 from standby_site import StandbySite, wait_for_mirrored_slot
 from verdict import fail_setup, finish
 
@@ -20,7 +21,7 @@ def commit_until_gap() -> bool:
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
     site = StandbySite(cluster, "west", "--replicas", 3, "--memory-nodes", 3, "--mirrors", 1)
-    mirror_options = ("--id", 5, "--host", "127.0.0.50", "--max-bytes", "16MiB")
+    mirror_options = ("--id", 5, "--host", "127.0.0.50", "--max-bytes", "16MiB", "--force")
     run_checked(cluster, "admin", "add-mirror", *mirror_options)
     cluster.start("mirror", 5)
     site.start_all()
@@ -28,12 +29,21 @@ with Cluster(tuning=SMALL) as cluster:
     site.kill_servers(site.list_servers("mirror"))
     if not wait_until(commit_until_gap, 120):
         fail_setup("mirror-5 still holds slot 101")
+    last_slot = commit_orders(cluster, 1)
+    wait_for_mirrored_slot(cluster, 5, last_slot)
     for node in NODES:
         cluster.kill(*node)
     site.start_servers(site.list_servers("mirror"))
     site.wait_for_mirrors("disconnected")
 
-    result = cluster.run(*site.get_promote_arguments("--old-site-is-stopped"), timeout=90)
-    require_refusal(result, "mirror-5 has later history")
-    report = site.promote("--old-site-is-stopped", "--ignore-mirrors")
-    finish("keeps the first" in report, f"expected the report of a loss; got {report!r}")
+    report = site.promote("--old-site-is-stopped")
+    first_lost_slot, last_lost_slot = parse_numbers(r"lacks slots (\d+) to (\d+)", report)
+    site.wait_for_backfill()
+    cluster.kill("mirror", 5)
+    slots = read_slots(cluster, 1, "--to", 100)[0] + read_slots(cluster, last_lost_slot + 2)[0]
+    finish(
+        parse_loss_report(report)[1] == last_slot
+        and first_lost_slot == 101
+        and slots == [*range(1, 101), *range(last_lost_slot + 2, last_slot + 1)],
+        f"expected slots 1 to {last_slot} with one gap after 100; got {len(slots)} and {report!r}",
+    )
