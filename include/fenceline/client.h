@@ -65,6 +65,9 @@ class Client {
   [[nodiscard]] Result<> abort_session(SessionCloseCause cause);
   // Closes and redials all connections. The session and the pending orders continue.
   void reconnect();
+  // States that the work began `duration` before connect, so the client yields to a process that
+  // has started since then; see ClientOptions::has_waiting_orders. Call it before the first poll.
+  void backdate_start(std::chrono::nanoseconds duration);
 
   // False if on_ready got only a bound; see ClientOptions::can_skip_order_numbers.
   [[nodiscard]] bool is_last_order_number_exact() const;
@@ -79,6 +82,9 @@ class Client {
   [[nodiscard]] std::optional<uint64_t> get_generation() const;
   // Orders without a final outcome.
   [[nodiscard]] size_t get_pending_count() const;
+  // How many delivered orders were read so far, to compare them from first_order_number on. No
+  // order gets its outcome before that read ends, so a rise of this count is the only progress.
+  [[nodiscard]] uint64_t get_loaded_order_count() const;
   // The latest failure to reach a replica that is still unreachable. Its code is kUnauthorized only
   // if a witness quorum of replicas has refused the client's key, and kNoSpace while the ingress
   // reports full disks.

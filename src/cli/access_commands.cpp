@@ -206,7 +206,7 @@ Result<> rotate_stream_key(OperatorClient& client, bool should_wait) {
                              client::kMaxBackdating / std::chrono::seconds(1), number));
     FENCELINE_RETURN_IF_ERROR(flush_output());
     client.unlock_directory();
-    std::this_thread::sleep_for(client::kMaxBackdating);
+    std::this_thread::sleep_for(client::kMaxBackdating + client::kMaxCallTimeError);
   }
   return {};
 }

@@ -49,7 +49,7 @@ Result<std::optional<Line>> LineReader::read_line() {
     if (is_text && text.ends_with('\r')) {
       text.remove_suffix(1);
     }
-    if (const auto cause = is_text ? find_text_error(text, has_line_end) : std::nullopt) {
+    if (const auto cause = is_text ? find_text_error(text) : std::nullopt) {
       return tl::make_unexpected(make_line_error(line_count_ + 1, *cause));
     }
     if (text.size() > kMaxOrderBytes) {
@@ -69,8 +69,7 @@ Result<std::optional<Line>> LineReader::read_line() {
   return std::nullopt;
 }
 
-std::optional<std::string> LineReader::find_text_error(std::string_view text,
-                                                       bool has_line_end) const {
+std::optional<std::string> LineReader::find_text_error(std::string_view text) {
   const auto add_remedy = [](std::string_view cause) {
     return fmt::format("{}, or pass --binary to submit its bytes as they are", cause);
   };
@@ -89,8 +88,7 @@ std::optional<std::string> LineReader::find_text_error(std::string_view text,
         "contains a byte order mark, as when a file without a final line end is joined to another; "
         "split the line there");
   }
-  if (line_count_ == 0 && !has_line_end && (has_input_ended_ || text.size() > kMaxOrderBytes) &&
-      text.find('\r') != std::string_view::npos) {
+  if (text.find('\r') != std::string_view::npos) {
     return add_remedy("holds lines that end in CR alone; convert them to LF or CRLF");
   }
   return std::nullopt;

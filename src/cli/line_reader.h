@@ -39,8 +39,7 @@ class LineReader {
 
  private:
   // Returns why `text`, which can be the beginning of the next line, is not a line of text.
-  [[nodiscard]] std::optional<std::string> find_text_error(std::string_view text,
-                                                           bool has_line_end) const;
+  [[nodiscard]] static std::optional<std::string> find_text_error(std::string_view text);
 
   LineFormat format_;
   std::string buffer_;

@@ -9,6 +9,7 @@
 #include "cli/async_output.h"
 #include "cli/command.h"
 #include "cli/line_reader.h"
+#include "cli/process_age.h"
 #include "cli/timeout_error.h"
 #include "config/cluster_config.h"
 #include "fenceline/client.h"
@@ -35,6 +36,8 @@ class Submitter {
         reader_(options.is_binary ? LineFormat::kBinary : LineFormat::kText) {}
 
   Result<> open_session(const Cluster& cluster) {
+    // It precedes connect, so that a pause in between cannot count twice.
+    const Duration process_age = read_process_age();
     // Resuming keeps the client's order numbers consecutive for its other users, such as a gateway.
     Result<Client> client = Client::connect(
         poller_, cluster, options_.client_id,
@@ -53,6 +56,7 @@ class Submitter {
          .timeout = options_.timeout});
     FENCELINE_RETURN_IF_ERROR(client);
     client_ = std::move(*client);
+    client_->backdate_start(process_age);
     if (!poller_.poll_until([this] { return client_->is_ready() || !client_result_; },
                             options_.timeout)) {
       return make_timeout_error("no order was submitted: no session opened", options_.timeout,
@@ -146,6 +150,10 @@ class Submitter {
       }
     }
     poller_.poll(Duration::zero());
+    if (const uint64_t count = client_->get_loaded_order_count();
+        std::exchange(loaded_order_count_, count) != count) {
+      progress_time_ = Clock::now();
+    }
     if (client_result_ && get_remaining_time() <= Duration::zero()) {
       fail_pending_lines(make_timeout_error("no acknowledgment arrived", options_.timeout,
                                             client_->get_connection_error())
@@ -193,8 +201,9 @@ class Submitter {
   // A line that back-pressure held up.
   std::optional<Line> next_line_;
   std::deque<uint64_t> pending_line_numbers_;
-  // When the first of them became the oldest pending line.
+  // When the first of them became the oldest pending line, or `loaded_order_count_` last rose.
   TimePoint progress_time_;
+  uint64_t loaded_order_count_ = 0;
   // The lines that an earlier process has delivered.
   uint64_t skipped_count_ = 0;
   // A blocking write would let the timeout pass without a poll.

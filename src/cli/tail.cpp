@@ -53,7 +53,7 @@ Result<SubscriberOptions> parse_start(const TailOptions& options) {
 
 // Prints the value of --position that resumes after all earlier lines, once that is known.
 void print_position(const Subscriber& subscriber, bool is_json) {
-  if (subscriber.get_generation() && subscriber.get_delivered_batch_count()) {
+  if (subscriber.get_generation()) {
     const std::string position = format_position(subscriber.get_position());
     write_output(is_json ? fmt::format("{{\"position\": \"{}\"}}\n", position)
                          : fmt::format("position\t{}\n", position));

@@ -59,6 +59,8 @@ struct ClientContext {
   // Never null. A promotion replaces it.
   const config::ClusterConfig* config;
   ClientId id;
+  // The host's monotonic clock, at most one kernel tick ago. Null if the host's time is exact.
+  TimePoint (*read_coarse_clock)() = nullptr;
   VerifiedLogState log;
   crypto::PrivateKey key;
   // Can be empty.
@@ -75,6 +77,12 @@ struct ClientContext {
   uint64_t min_generation =
       latest_config != nullptr ? latest_config->get_generation().load_number() : 0;
 
+  // The time of a call by the application. The host's time is the start of the round, and callbacks
+  // can have blocked since then.
+  [[nodiscard]] TimePoint get_call_time() const {
+    const TimePoint time = host.get_time();
+    return read_coarse_clock != nullptr ? std::max(time, read_coarse_clock()) : time;
+  }
   // A random duration from `minimum` to twice that, which keeps clients from acting in unison.
   [[nodiscard]] Duration add_jitter(Duration minimum) const {
     return draw_duration(minimum, 2 * minimum);

@@ -79,7 +79,7 @@ Result<uint64_t> ClientCore::submit_content(const OrderContent& order,
     return make_error(ErrorCode::kUnavailable,
                       "the next order number is not yet known; wait for on_ready");
   }
-  return orders_.add_order(order, context_.host.get_time(), timeout.value_or(options_.timeout));
+  return orders_.add_order(order, context_.get_call_time(), timeout.value_or(options_.timeout));
 }
 
 void ClientCore::close_session() {
@@ -511,9 +511,13 @@ void ClientCore::load_delivered_orders(uint64_t first_order_number, uint64_t las
   };
   // This read can be long, so it must not share the replicas' queues with other clients' openings.
   FENCELINE_CHECK(session_.has_value());
-  reads_.read_series(read_queries_, session_->make_last_entry_query(), first_order_number,
-                     Duration::max(), on_cursor,
-                     std::bind_front(&DeliveredOrders::add_entry, orders));
+  reads_.read_series(
+      read_queries_, session_->make_last_entry_query(), first_order_number, Duration::max(),
+      on_cursor,
+      [this, orders](const session::EntryRecord& record, const OrderDecryptor& plaintext) {
+        orders->add_entry(record, plaintext);
+        loaded_order_count_ += record.order_count;
+      });
 }
 
 void ClientCore::enter_ready_state() {

@@ -52,6 +52,11 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   // `cause` satisfies is_stated_by_client.
   void abort_session(SessionCloseCause cause = SessionCloseCause::kClosedByClient);
   void reconnect();
+  void backdate_start(Duration duration) {
+    if (session_ && !context_.log.generation) {
+      session_->backdate_start(std::max(duration, Duration::zero()));
+    }
+  }
   // Call it after a promotion has been recorded in `latest_config`.
   void request_full_poll() { full_poll_time_ = TimePoint::min(); }
   // See IngressRebalancer::track_round_duration.
@@ -59,6 +64,9 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     round_duration_ = &duration;
     selector_.get_rebalancer().track_round_duration(duration);
   }
+
+  // See ClientContext::read_coarse_clock.
+  void set_coarse_clock(TimePoint (*read_clock)()) { context_.read_coarse_clock = read_clock; }
 
   // `window` must outlive the core. `request_poll` makes the host poll the core.
   void share_answer_window(AnswerWindow& window, const std::function<void()>& request_poll) {
@@ -71,6 +79,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return context_.log.lineage; }
   [[nodiscard]] size_t get_pending_count() const { return orders_.get_pending_count(); }
+  [[nodiscard]] uint64_t get_loaded_order_count() const { return loaded_order_count_; }
   [[nodiscard]] std::optional<Error> get_connection_error() const;
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
   [[nodiscard]] std::optional<ReplicaId> get_ingress() const {
@@ -176,6 +185,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   // Both can be null.
   SharedKeyAttestation* shared_attestation_;
   const Duration* round_duration_ = nullptr;
+  // The orders that load_delivered_orders has read so far.
+  uint64_t loaded_order_count_ = 0;
 };
 
 }  // namespace fenceline::client

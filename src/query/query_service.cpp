@@ -109,6 +109,15 @@ void QueryService::on_restore(uint64_t batch_count) {
   restore_time_ = context_.host.get_time();
 }
 
+void QueryService::on_resumption() {
+  const std::vector<session::ClientState>& clients = context_.state.get_clients();
+  for (ClientId client; client.value < clients.size(); ++client.value) {
+    if (clients[client.value].resumption_time >= context_.state.get_timestamp()) {
+      sequencer::get_or_create(resumption_times_, client) = context_.host.get_time();
+    }
+  }
+}
+
 void QueryService::answer_status(ReplicaId ingress, const sequencer::PeerQuery& query) {
   const session::ClientState* client = context_.state.find_client(query.client);
   if (client == nullptr) {
@@ -134,7 +143,9 @@ void QueryService::answer_status(ReplicaId ingress, const sequencer::PeerQuery& 
       .stream_key_number = context_.state.get_stream_key_number(),
       .stream_key = context_.state.get_stream_key(context_.state.get_stream_key_number()),
       .resumption_time = client->resumption_time,
-      .min_resumption_age = context_.host.get_time() - std::max(resumption_time_, restore_time_)};
+      .min_resumption_age =
+          context_.host.get_time() -
+          std::max(sequencer::get_or_create(resumption_times_, query.client), restore_time_)};
   send_answer(ingress, query, wire::encode(session::Answer(status)), status);
 }
 

@@ -44,7 +44,8 @@ class QueryService {
   // The state has applied `batch`, which can be a heartbeat.
   void on_batch(const learner::DecidedBatch& batch) { indexer_.on_batch(batch); }
   void on_restore(uint64_t batch_count);
-  void on_resumption() { resumption_time_ = context_.host.get_time(); }
+  // The state has just lifted suspensions.
+  void on_resumption();
   // Sets ClientStatus::wall_time. It must precede each poll.
   void set_stated_time(WallTime time) { stated_time_ = time; }
   // Sets ClientStatus::lineage. It must precede the first barrier's end.
@@ -121,8 +122,8 @@ class QueryService {
   // When this replica applied each client's last opening, and when it last replaced its state.
   std::vector<TimePoint> opening_times_;
   TimePoint restore_time_ = context_.host.get_time();
-  // When it last applied the resumption of any client.
-  TimePoint resumption_time_;
+  // When it applied each client's last resumption.
+  std::vector<TimePoint> resumption_times_;
 };
 
 }  // namespace fenceline::query

@@ -1,7 +1,5 @@
 #include "simulation/client_process.h"
 
-#include "client/session/session_errors.h"
-
 namespace fenceline::simulation {
 
 size_t ClientProcess::submit_orders(size_t order_count, size_t payload_bytes,
@@ -108,16 +106,6 @@ wire::Endpoint* ClientProcess::create_endpoint() {
   options.on_outcome = [this](const OrderOutcome& outcome) { record_outcome(outcome); };
   options.on_closed = [this](const Error& error) {
     write_trace("closed: " + error.message);
-    if (remaining_retry_count_ > 0 &&
-        error.message == client::make_missed_suspension_error({get_index()}).message) {
-      --remaining_retry_count_;
-      environment_.network.get_scheduler().schedule_after({}, [this] {
-        if (is_running()) {
-          restart();
-        }
-      });
-      return;
-    }
     record_lease_release();
     close_error_ = error;
     session_timer_.reset();

@@ -44,12 +44,6 @@ class ClientProcess final : public Process {
     own_config_.emplace(environment_.config);
     start();
   }
-  // With wrong clocks and a replica that lags, a client that starts just after a resumption looks
-  // like one that started before it. The member then connects again, as the error advises.
-  void restart_after_resumption() {
-    remaining_retry_count_ = 3;
-    restart();
-  }
   void restart_as_read_only() {
     options_.is_read_only = true;
     restart();
@@ -97,7 +91,6 @@ class ClientProcess final : public Process {
   ClientOptions options_;
   std::map<crypto::PublicKey, crypto::PrivateKey> retired_keys_;
   uint32_t incarnation_ = 0;
-  uint32_t remaining_retry_count_ = 0;
   uint32_t read_back_percent_ = 0;
   bool is_read_only_ = false;
   WaitTimer session_timer_;

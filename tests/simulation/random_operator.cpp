@@ -161,7 +161,7 @@ void RandomOperator::poll_change() {
                                                  [this] { resume_client(); });
       return;
     }
-    std::exchange(suspended_client_, nullptr)->restart_after_resumption();
+    std::exchange(suspended_client_, nullptr)->restart();
   } else if (replacement != nullptr) {
     simulation_.start_replacement(*replacement, crypto::PrivateKey(new_key_seed_));
     budget_.complete_replacement();

@@ -1,5 +1,7 @@
 #include "fenceline/client.h"
 
+#include <ctime>
+
 #include "base/error.h"
 #include "client/api/cluster_impl.h"
 #include "client/api/poller_impl.h"
@@ -23,6 +25,13 @@ std::optional<crypto::Secret> load_stream_secret(const std::filesystem::path& di
     return subscriber_key->compute_shared_secret(client_key);
   }
   return std::nullopt;
+}
+
+// It costs a fraction of the exact clock, which matters for each order.
+TimePoint read_coarse_clock() {
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
 }
 
 Result<> validate_options(const ClientOptions& options) {
@@ -59,6 +68,7 @@ class Client::Impl final : public client::Attachment {
         site_member_(poller.impl_->get_site_monitor(Role::kReplica, cluster.impl_->latest_config,
                                                     *cluster.impl_->site_reloader),
                      key, [this] { begin_operation().request_full_poll(); }) {
+    core_.set_coarse_clock(read_coarse_clock);
     core_.track_round_duration(poller.impl_->get_round_duration());
     core_.share_answer_window(poller.impl_->get_answer_window(cluster.impl_->get_config()),
                               [this] { request_poll(); });
@@ -213,6 +223,10 @@ Result<> Client::abort_session(SessionCloseCause cause) {
 
 void Client::reconnect() { impl_->begin_operation().reconnect(); }
 
+void Client::backdate_start(std::chrono::nanoseconds duration) {
+  impl_->begin_operation().backdate_start(duration);
+}
+
 bool Client::is_last_order_number_exact() const {
   return impl_->get_core().is_last_order_number_exact();
 }
@@ -229,6 +243,10 @@ std::optional<uint64_t> Client::get_generation() const {
 
 size_t Client::get_pending_count() const {
   return impl_->is_inherited() ? 0 : impl_->get_core().get_pending_count();
+}
+
+uint64_t Client::get_loaded_order_count() const {
+  return impl_->get_core().get_loaded_order_count();
 }
 
 std::optional<Error> Client::get_connection_error() const {

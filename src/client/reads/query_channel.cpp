@@ -252,11 +252,13 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
   }
   stated_times_ = {std::ranges::min(times), std::ranges::max(times)};
   max_session_age_ = {};
+  max_resumption_age_ = {};
   for (const auto& [replica, statement] : replies.statements) {
     status->min_session_age = std::min(status->min_session_age, statement.min_session_age);
     status->min_resumption_age = std::min(status->min_resumption_age, statement.min_resumption_age);
     if (has_equal_session(statement, *status)) {
       max_session_age_ = std::max(max_session_age_, statement.min_session_age);
+      max_resumption_age_ = std::max(max_resumption_age_, statement.min_resumption_age);
     }
   }
   is_probing_ingress_ &= !route_.is_ingress(sender);

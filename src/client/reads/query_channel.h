@@ -65,8 +65,9 @@ class QueryChannel {
   }
   // The lowest and the highest ClientStatus::wall_time in the last quorum of statements.
   [[nodiscard]] std::pair<WallTime, WallTime> get_stated_times() const { return stated_times_; }
-  // The highest age that those statements gave for the session that they agreed on.
+  // The highest age that those statements gave for the session and the resumption they agreed on.
   [[nodiscard]] Duration get_max_session_age() const { return max_session_age_; }
+  [[nodiscard]] Duration get_max_resumption_age() const { return max_resumption_age_; }
   void fail_queries(const Error& error);
 
   void on_reply(ReplicaId sender, wire::LinkId link, const session::QueryReply& reply);
@@ -195,6 +196,7 @@ class QueryChannel {
   Duration latency_{};
   std::pair<WallTime, WallTime> stated_times_;
   Duration max_session_age_{};
+  Duration max_resumption_age_{};
 };
 
 }  // namespace fenceline::client

@@ -53,7 +53,7 @@ void ReadService::reject_read(std::function<void(const Result<T>&)> callback, Er
 }
 
 TimePoint ReadService::get_deadline() const {
-  return compute_deadline(context_.host.get_time(), timeout_);
+  return compute_deadline(context_.get_call_time(), timeout_);
 }
 
 void ReadService::read_slot(uint64_t slot, SlotCallback callback) {
@@ -134,7 +134,7 @@ void ReadService::read_series(QueryChannel& queries, const session::EntryQuery& 
                               CursorCallback callback,
                               const OrderHistoryCursor::EntryVisitor& visit_entry) {
   queries.start_query<EntryRecord>(
-      last_entry, compute_deadline(context_.host.get_time(), step_timeout),
+      last_entry, compute_deadline(context_.get_call_time(), step_timeout),
       [=, this, &queries, callback = std::move(callback)](const Result<EntryRecord>& record) {
         if (record) {
           advance_cursor(queries,
@@ -156,7 +156,7 @@ void ReadService::advance_cursor(QueryChannel& queries,
     return;
   }
   queries.start_query<session::SeriesRecords>(
-      *next_query, compute_deadline(context_.host.get_time(), step_timeout),
+      *next_query, compute_deadline(context_.get_call_time(), step_timeout),
       [=, this, &queries, query = *next_query](const Result<session::SeriesRecords>& answer) {
         cursor->apply_answer(query, answer);
         if (close_error_) {

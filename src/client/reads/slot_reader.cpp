@@ -51,7 +51,7 @@ void SlotReader::start_queries() {
     }
     ++active_query_count_;
     queries_.start_slot_query(
-        slot, compute_deadline(context_.host.get_time(), timeout_),
+        slot, compute_deadline(context_.get_call_time(), timeout_),
         [this, first_slot, slot,
          start_time = context_.host.get_time()](const Result<session::Answer>& answer) {
           --active_query_count_;

@@ -36,7 +36,8 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
   if (now < pacing_time_ && !should_close) {
     return {.next_attempt_time = pacing_time_};
   }
-  const TimePoint max_acceptance_time = update_time_proof(now);
+  const TimePoint max_acceptance_time =
+      update_time_proof(std::max(now, orders_.get_last_acceptance_time()));
   if (should_close ? close_time_ > max_acceptance_time
                    : !orders_.has_unsealed_orders(max_acceptance_time)) {
     if (shared_time_proof_ != nullptr && log.get_entry_count() == 0 &&

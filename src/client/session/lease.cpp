@@ -73,8 +73,9 @@ void Lease::remove_member(std::list<LeaseMember*>::iterator position) {
   }
 }
 
-void Lease::release_session(const session::SessionIdentity& session) {
-  held_releases_.push_back({session, ++last_check_number_, advance_count_ + kMaxAdvancesPerHold});
+void Lease::release_session(const session::SessionIdentity& session, bool was_open) {
+  held_releases_.push_back(
+      {session, ++last_check_number_, advance_count_ + kMaxAdvancesPerHold, was_open});
 }
 
 void Lease::send_time_check(ReplicaId replica) {
@@ -94,7 +95,7 @@ void Lease::end_holds() {
         advance_count_ < held.end_advance_count) {
       return;
     }
-    releases_.push_back({held.session, advance_count_ + kAdvancesPerRelease});
+    releases_.push_back({held.session, advance_count_ + kAdvancesPerRelease, held.was_open});
     ++unsent_release_count_;
     hold_start_time_ = kNoDeadline;
   }
@@ -236,7 +237,13 @@ void Lease::advance_lease_time(const LeaseMember& member,
   }
   while (releases_.size() > unsent_release_count_ &&
          releases_.front().end_advance_count <= advance_count_) {
+    if (!releases_.front().was_open) {
+      unopened_sessions_.push_back(releases_.front().session);
+    }
     releases_.pop_front();
+  }
+  while (unopened_sessions_.size() > session::kMaxReleasesPerRenewal) {
+    unopened_sessions_.pop_front();
   }
 }
 
@@ -245,9 +252,13 @@ void Lease::send_renewals(LeaseMember& member, ReplicaId replica, Duration lease
   if (!member.has_link(replica)) {
     return;
   }
+  size_t unopened_count = lease_time > Duration::zero() ? unopened_sessions_.size() : 0;
   do {
     // One renewal suffices to extend the lease, and only that one needs the ingress's priority.
     session::TimedRenewal renewal{key_.get_public_key(), std::exchange(lease_time, {})};
+    while (unopened_count > 0) {
+      renewal.released_sessions.push_back(unopened_sessions_[--unopened_count]);
+    }
     while (release_count > 0 &&
            renewal.released_sessions.size() < session::kMaxReleasesPerRenewal) {
       renewal.released_sessions.push_back(releases_[releases_.size() - release_count--].session);
@@ -272,12 +283,20 @@ LeaseMember::LeaseMember(LeaseBinding binding, ClientContext& context, const Rep
 
 LeaseMember::~LeaseMember() {
   if (!is_closed_) {
-    lease_.release_session(session_);
+    lease_.release_session(session_, was_open_);
   }
   for (const ReplicaId replica : links_.get_order()) {
     links_.set_pinned(replica, false);
   }
   lease_.remove_member(position_);
+}
+
+void LeaseMember::record_opening() {
+  if (!std::exchange(was_open_, true)) {
+    std::erase_if(lease_.unopened_sessions_, [this](const session::SessionIdentity& other) {
+      return other.client == session_.client;
+    });
+  }
 }
 
 void LeaseMember::on_link_up(ReplicaId replica) {

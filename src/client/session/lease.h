@@ -52,6 +52,8 @@ class Lease : public std::enable_shared_from_this<Lease> {
     session::SessionIdentity session;
     // The value of `advance_count_` from which renewals omit the session.
     uint64_t end_advance_count = 0;
+    // Whether the opening was acknowledged.
+    bool was_open = false;
   };
 
   struct HeldRelease {
@@ -60,11 +62,12 @@ class Lease : public std::enable_shared_from_this<Lease> {
     uint64_t check_number = 0;
     // The value of `advance_count_` from which the release needs no confirmation.
     uint64_t end_advance_count = 0;
+    bool was_open = false;
   };
 
   std::list<LeaseMember*>::iterator add_member(LeaseMember& member, uint64_t generation);
   void remove_member(std::list<LeaseMember*>::iterator position);
-  void release_session(const session::SessionIdentity& session);
+  void release_session(const session::SessionIdentity& session, bool was_open);
   void send_time_check(ReplicaId replica);
   // Moves the releases whose hold has ended to `releases_`.
   void end_holds();
@@ -117,6 +120,10 @@ class Lease : public std::enable_shared_from_this<Lease> {
   // The releases that are no longer held, oldest first.
   std::deque<Release> releases_;
   size_t unsent_release_count_ = 0;
+  // Released sessions whose opening was never acknowledged, oldest first. An ingress can commit it
+  // at any later time, so renewals repeat these once they have left `releases_`, until their client
+  // opens another session. Limit: kMaxReleasesPerRenewal; the oldest is dropped.
+  std::deque<session::SessionIdentity> unopened_sessions_;
 };
 
 struct LeaseBinding {
@@ -137,6 +144,8 @@ class LeaseMember {
   ~LeaseMember();
 
   [[nodiscard]] const crypto::PublicKey& get_key() const { return lease_.key_.get_public_key(); }
+  // The opening is acknowledged, so no earlier one of this client can commit any more.
+  void record_opening();
   // A quorum has confirmed the end of the session.
   void record_close() { is_closed_ = true; }
 
@@ -167,6 +176,7 @@ class LeaseMember {
   session::SessionIdentity session_;
   // The replicas that have refused the client's key since their last link.
   session::ReplicaMask refusing_replicas_ = 0;
+  bool was_open_ = false;
   bool is_closed_ = false;
   std::list<LeaseMember*>::iterator position_;
 };

@@ -16,6 +16,8 @@ namespace fenceline::client {
 
 inline constexpr Duration kMaxBackdating = std::chrono::seconds(5);
 static_assert(kMaxBackdating > session::kMaxClockLag);
+// By how much ClientContext::get_call_time can date an acceptance too early: one kernel tick.
+inline constexpr Duration kMaxCallTimeError = std::chrono::milliseconds(10);
 
 // The replicas' clock, continued on the monotonic clock. It shows a lag of the log's time that the
 // host's clock hides, because it is behind or has stepped back.

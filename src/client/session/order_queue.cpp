@@ -227,8 +227,9 @@ void OrderQueue::expire_orders(TimePoint now, const Error& error) {
   }
 }
 
-void OrderQueue::refuse_unsealed_orders(const Error& error) {
-  for (skip_refused_orders(); has_unsealed_orders(); skip_refused_orders()) {
+void OrderQueue::refuse_unsealed_orders(const Error& error, uint64_t end_number) {
+  for (skip_refused_orders(); has_unsealed_orders() && get_number(first_unsealed_) < end_number;
+       skip_refused_orders()) {
     refuse_order(first_unsealed_, error);
   }
 }

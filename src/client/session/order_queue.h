@@ -85,7 +85,8 @@ class OrderQueue {
   void commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path, TimePoint now);
   // Reports each order whose deadline has passed, as unknown if it is sealed and else as refused.
   void expire_orders(TimePoint now, const Error& error);
-  void refuse_unsealed_orders(const Error& error);
+  // Those below `end_number`, which can leave out the orders that the callbacks add.
+  void refuse_unsealed_orders(const Error& error, uint64_t end_number = UINT64_MAX);
   // Removes all orders. The unsealed ones are refused, and the sealed ones stay unknown for ever.
   void abandon_orders(const Error& error);
 
@@ -103,6 +104,11 @@ class OrderQueue {
     index += orders_.get_begin_index();
     return std::max({orders_[index].acceptance_time, release_time_,
                      index == first_unsealed_ ? get_allowance_time() : TimePoint::min()});
+  }
+  // That of the newest order, if there is one. It can be later than the host's time.
+  [[nodiscard]] TimePoint get_last_acceptance_time() const {
+    return orders_.is_empty() ? TimePoint::min()
+                              : orders_[orders_.get_end_index() - 1].acceptance_time;
   }
   [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
 

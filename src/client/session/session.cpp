@@ -278,6 +278,9 @@ void Session::on_acknowledgment(ReplicaId sender, const session::Acknowledgment&
     move_->attestation = {acknowledgment.sequence, acknowledgment.last_slot, move_->digest};
     sender_.record_move_acknowledgment(move_->send_time, acknowledgment.timestamp);
     issuer_->confirm_move();
+    if (lease_) {
+      lease_->record_opening();
+    }
     first_fresh_move_number_ = move_->number + 1;
     context_.log.record_assigned_slot(acknowledgment.last_slot);
     resolve_entries(acknowledgment.sequence);

@@ -44,6 +44,7 @@ class Session final : SessionMonitor::Listener {
   // The standby was promoted, which has closed the session. If nothing was lost, a new session
   // continues this one at the new site. Call it while the links of the old site exist.
   void leave_site();
+  void backdate_start(Duration duration) { monitor_.backdate_start(duration); }
   void request_retransmission() { sender_.request_retransmission(); }
   // See EntrySender::request_close.
   void request_close(SessionCloseCause cause, std::optional<uint64_t> uncertain_order_number) {

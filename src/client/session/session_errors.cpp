@@ -37,6 +37,14 @@ Error make_missed_suspension_error(ClientId client) {
                       client.value)};
 }
 
+Error make_recent_resumption_error(ClientId client) {
+  return {ErrorCode::kSuspended,
+          fmt::format("the operator has just resumed client {}, and the orders from before its "
+                      "session opened may be older than that, so none was sent; submit those that "
+                      "are still current again, once the client is ready",
+                      client.value)};
+}
+
 Error make_limit_timeout_error(ClientId client, const config::RateLimit& limit) {
   return {ErrorCode::kTimeout,
           fmt::format("orders wait for the operator's limit of {} on client {}; "
@@ -69,6 +77,14 @@ Error make_later_start_error(ClientId client, uint64_t session_number) {
           fmt::format("another process opened session {} of client {}, and the clocks, which can "
                       "be wrong, date its start after this one's. {}",
                       session_number, client.value, kRefusalRemedy)};
+}
+
+Error make_open_successor_error(ClientId client) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("another process opened a session as client {}, which is still open, and the "
+                      "clocks date its start after this one's. This process sent no order; to take "
+                      "over, connect again with the same first order number",
+                      client.value)};
 }
 
 Error make_lost_evidence_error() {

@@ -12,11 +12,13 @@ namespace fenceline::client {
 [[nodiscard]] Error make_revoked_error(ClientId client);
 [[nodiscard]] Error make_suspended_error(ClientId client);
 [[nodiscard]] Error make_missed_suspension_error(ClientId client);
+[[nodiscard]] Error make_recent_resumption_error(ClientId client);
 [[nodiscard]] Error make_limit_timeout_error(ClientId client, const config::RateLimit& limit);
 [[nodiscard]] Error make_lease_expired_error(ClientId client);
 [[nodiscard]] Error make_superseded_error(ClientId client);
 [[nodiscard]] Error make_lost_opening_error(ClientId client, uint64_t session_number);
 [[nodiscard]] Error make_later_start_error(ClientId client, uint64_t session_number);
+[[nodiscard]] Error make_open_successor_error(ClientId client);
 [[nodiscard]] Error make_lost_evidence_error();
 [[nodiscard]] Error make_number_gap_error(ClientId client, uint64_t first_order_number,
                                           uint64_t last_order_number);

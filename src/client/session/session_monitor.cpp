@@ -7,8 +7,7 @@ namespace fenceline::client {
 
 SessionMonitor::SessionMonitor(ClientContext& context, const ClientOptions& options,
                                const IngressSelector& selector, QueryChannel& queries,
-                               const OrderQueue& orders, const SessionState& state,
-                               Listener& listener)
+                               OrderQueue& orders, const SessionState& state, Listener& listener)
     : context_(context),
       options_(options),
       selector_(selector),
@@ -80,7 +79,7 @@ void SessionMonitor::query_status() {
   hinted_limit_number_ = 0;
   const auto on_status = [this, hint_count = unchecked_hint_count_, config = context_.config,
                           query_time = context_.host.get_time(),
-                          query_age = start_time_.get_age()](const auto& status) {
+                          query_uptime = context_.host.get_uptime()](const auto& status) {
     is_querying_ = false;
     if (!status || state_.has_ended()) {
       return;
@@ -92,7 +91,8 @@ void SessionMonitor::query_status() {
     }
     unchecked_hint_count_ -= hint_count;
     const auto [min_time, max_time] = queries_.get_stated_times();
-    start_time_.record_status(query_age, min_time, max_time, queries_.get_max_session_age());
+    start_time_.record_status(start_time_.get_age(query_uptime), min_time, max_time,
+                              queries_.get_max_session_age(), queries_.get_max_resumption_age());
     clock_bound_.record_status(context_.host, query_time, max_time);
     const uint64_t number = state_.get_number();
     const bool has_new_key = adopt_stream_key(*status);
@@ -193,13 +193,32 @@ void SessionMonitor::decide_opening(const session::ClientStatus& status) {
     listener_.end_session(make_lost_opening_error(context_.id, state_.get_number()));
   } else if (start_time_.needs_another_status(status)) {
     query_status();
-  } else if (start_time_.precedes_resumption(status)) {
-    listener_.end_session(make_missed_suspension_error(context_.id));
   } else if (can_duplicate_orders() && start_time_.is_successor(status)) {
     listener_.end_session(make_later_start_error(context_.id, status.latest_session));
+  } else if (options_.first_order_number && start_time_.is_confirmed_successor(status)) {
+    // Numbered orders cannot be repeated, so only the successor's session is at stake.
+    listener_.end_session(make_open_successor_error(context_.id));
+  } else if (const auto error = has_lost_opening ? std::nullopt : refuse_stale_orders(status)) {
+    listener_.end_session(*error);
   } else {
     open_next_session(status);
   }
+}
+
+std::optional<Error> SessionMonitor::refuse_stale_orders(const session::ClientStatus& status) {
+  const StartOrder order = start_time_.compare_with_resumption(status);
+  if (order == StartOrder::kBeforeResumption) {
+    return make_missed_suspension_error(context_.id);
+  }
+  // An order that is accepted from now on follows this status, and thus the resumption.
+  if (order == StartOrder::kUnknown && orders_.get_pending_count() > 0) {
+    const Error error = make_recent_resumption_error(context_.id);
+    if (options_.first_order_number) {
+      return error;
+    }
+    orders_.refuse_unsealed_orders(error, orders_.get_next_number());
+  }
+  return std::nullopt;
 }
 
 void SessionMonitor::open_next_session(const session::ClientStatus& status) {

@@ -5,7 +5,8 @@
 // only with proof that n is used, so no opening that stays in flight can supersede the session of a
 // later process. A clock can refuse an opening, and never grants one. A client that holds
 // unnumbered orders signs no further opening once one has lost its number. A client opens no
-// session after a suspension within its lifetime. Thread: the core's.
+// session after a suspension within its lifetime, and sends no order that may be older than the
+// resumption. Thread: the core's.
 #pragma once
 
 #include "client/reads/query_channel.h"
@@ -35,8 +36,10 @@ class SessionMonitor {
 
   // Starts the first query.
   SessionMonitor(ClientContext& context, const ClientOptions& options,
-                 const IngressSelector& selector, QueryChannel& queries, const OrderQueue& orders,
+                 const IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
                  const SessionState& state, Listener& listener);
+
+  void backdate_start(Duration duration) { start_time_.backdate_start(duration); }
 
   void on_end_hint(ReplicaId sender, const session::SessionEndHint& hint);
   void on_limit_hint(ReplicaId sender, const session::LimitHint& hint);
@@ -71,6 +74,9 @@ class SessionMonitor {
   void query_own_opening(const session::ClientStatus& status);
   // The latest session is not this client's, and no opening of this client has committed.
   void decide_opening(const session::ClientStatus& status);
+  // Refuses the orders that may be older than the resumption in `status`. Returns the error that
+  // must close the client, if any.
+  [[nodiscard]] std::optional<Error> refuse_stale_orders(const session::ClientStatus& status);
   void open_next_session(const session::ClientStatus& status);
   // Whether the client submits its orders whatever another process has delivered.
   [[nodiscard]] bool can_duplicate_orders() const {
@@ -84,7 +90,7 @@ class SessionMonitor {
   const ClientOptions& options_;
   const IngressSelector& selector_;
   QueryChannel& queries_;
-  const OrderQueue& orders_;
+  OrderQueue& orders_;
   const SessionState& state_;
   Listener& listener_;
   bool is_querying_ = false;

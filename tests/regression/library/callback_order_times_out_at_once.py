@@ -4,9 +4,7 @@ A C++ callback blocks for 1.5 s, and then submits an order with a timeout of 1 s
 cluster. With --control the order is submitted just after that callback's poll has returned.
 """
 from cluster_harness import PIPE, Cluster, get_program_path
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     program = get_program_path("callback_order_times_out_at_once")

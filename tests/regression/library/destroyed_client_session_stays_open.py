@@ -10,9 +10,7 @@ import signal
 
 from cluster_harness import STABLE, Cluster, run_checked
 from fenceline import AsyncClient
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 async def read_session_events(cluster: Cluster) -> list[str]:

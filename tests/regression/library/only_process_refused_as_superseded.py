@@ -28,4 +28,6 @@ with Cluster() as cluster:
     finish(
         process.returncode == 0,
         f"expected exit code 0 of the only process; got {process.returncode}: {errors.strip()}",
+        is_within_ceiling="the clocks, which can be wrong" in errors
+        and "second" not in run_checked(cluster, "tail", "--no-follow"),
     )

@@ -10,11 +10,9 @@ from clock_environment import make_clock_environment
 from cluster_harness import STABLE, Cluster, run_checked
 from fenceline import Client
 from link_proxy import create_proxied_directory, list_client_ports
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 ROUND_COUNT = 10
-
-expect_failure()
 
 with Cluster(tuning=STABLE) as cluster:
     cluster.start("replica", 0, env={} if IS_CONTROL else make_clock_environment(-1))

@@ -13,11 +13,9 @@ from typing import Any
 
 from cluster_harness import PIPE, Cluster, run_checked
 from fenceline import Client, FencelineError
-from verdict import IS_CONTROL, expect_failure, finish
+from verdict import IS_CONTROL, finish
 
 ORDER = "BUY 1 100"
-
-expect_failure()
 
 with Cluster() as cluster:
     replica = tomllib.loads((cluster.dir / "cluster.toml").read_text())["replicas"][1]

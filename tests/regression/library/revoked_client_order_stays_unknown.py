@@ -49,4 +49,5 @@ with Cluster(tuning=STABLE) as cluster:
     finish(
         statuses[-1:] == [expected_status.name],
         f"expected the final outcome {expected_status.name}; got {statuses}",
+        is_within_ceiling=statuses == ["UNKNOWN"],
     )

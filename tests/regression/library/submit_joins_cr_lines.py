@@ -7,15 +7,13 @@ both have CRLF line ends.
 import json
 
 from cluster_harness import Cluster, run_checked
-from verdict import IS_CONTROL, expect_failure, finish
+from verdict import IS_CONTROL, finish
 
 ORDERS = ["BUY 100 23647", "SELL 50 23650", "BUY 7 23610"]
 FILES = {
     "CR with a final LF": "\r".join(ORDERS) + "\n",
     "CR CR LF": "\r\r\n".join([*ORDERS[:2], "", ORDERS[2], ""]),
 }
-
-expect_failure()
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -9,12 +9,10 @@ from pathlib import Path
 
 from cluster_harness import PIPE, Cluster, run_checked
 from distant_directory import create_distant_directory
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 LINE_COUNT = 400_000
 DELIVERED_COUNT = LINE_COUNT - 10
-
-expect_failure()
 
 
 def submit_lines(cluster: Cluster, directory: Path, numbers: range) -> tuple[int, str]:

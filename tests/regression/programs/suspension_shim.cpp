@@ -20,7 +20,7 @@ extern "C" int clock_gettime(clockid_t clock, timespec* value) noexcept {
   last_ns = now_ns;
   const int result = next_function(clock, value);
   const bool counts_suspension = clock == CLOCK_BOOTTIME || clock == CLOCK_REALTIME;
-  if (clock == CLOCK_MONOTONIC ||
+  if (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE ||
       (counts_suspension && std::getenv("PAUSE_ALL_CLOCKS") != nullptr)) {
     const long value_ns = value->tv_sec * std::nano::den + value->tv_nsec - omitted_ns;
     *value = {value_ns / std::nano::den, value_ns % std::nano::den};

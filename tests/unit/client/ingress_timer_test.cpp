@@ -9,8 +9,10 @@ constexpr Duration kMinTimeout = std::chrono::milliseconds(100);
 
 class IngressTimerTest : public ClientTest {
  protected:
-  ClientContext context{
-      cluster, &cluster.get_config(), ClientId{0}, {}, cluster.get_key(to_principal(ClientId{0}))};
+  ClientContext context{.host = cluster,
+                        .config = &cluster.get_config(),
+                        .id = ClientId{0},
+                        .key = cluster.get_key(to_principal(ClientId{0}))};
   ReplicaSet replicas{context};
   IngressTimer timer{replicas, kMinTimeout};
 };

@@ -21,8 +21,10 @@ class LinkVerifierTest : public ClientTest {
     return verifier.hold_frame({0}, {});
   }
 
-  ClientContext context{
-      cluster, &cluster.get_config(), ClientId{0}, {}, cluster.get_key(to_principal(ClientId{0}))};
+  ClientContext context{.host = cluster,
+                        .config = &cluster.get_config(),
+                        .id = ClientId{0},
+                        .key = cluster.get_key(to_principal(ClientId{0}))};
   ReplicaSet replicas{context};
   SharedKeyAttestation shared{.request_time = cluster.get_uptime(),
                               .memory_nodes = cluster.get_config().memory_nodes};

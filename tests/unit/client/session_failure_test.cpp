@@ -63,6 +63,20 @@ class SessionFailureTest : public ClientTest {
     }
   }
 
+  // The resumption has the timestamp `time`. Replica 0 states `age` for it, and replicas 3 and 4
+  // state `other_age`.
+  void answer_with_resumption(WallTime time, Duration age, Duration other_age) {
+    for (auto requests = cluster.take_messages<session::QueryRequest>(0); !requests.empty();
+         requests = cluster.take_messages<session::QueryRequest>(0)) {
+      auto status = std::get<session::ClientStatus>(cluster.compute_answer(requests.back().query));
+      status.resumption_time = time;
+      status.min_resumption_age = age;
+      cluster.send_answer(requests.back(), status, {0});
+      status.min_resumption_age = other_age;
+      cluster.send_answer(requests.back(), status, {3, 4});
+    }
+  }
+
   void start_client_before_successor(Duration clock_offset,
                                      ClientOptions options = {.should_resume = true,
                                                               .has_waiting_orders = true}) {
@@ -270,6 +284,65 @@ TEST_P(ClockOffsetTest, NoClockRefusesAClientThatResumes) {
   start_client_before_successor(offset, {.should_resume = true});
   cluster.serve_requests();
   EXPECT_TRUE(cluster.get_client().is_ready());
+}
+
+TEST_F(SessionFailureTest, OldNumberedClientLeavesTheSessionToItsSuccessor) {
+  start_client_before_successor({}, {.first_order_number = 1});
+  cluster.serve_requests();
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+  EXPECT_THAT(cluster.session_events, ElementsAre(SessionEventKind::kOpened));
+}
+
+// A callback has blocked for 6 s, in which the stream key may have been rotated.
+TEST_F(SessionFailureTest, OrderOfASlowCallbackWaitsForANewTimeProof) {
+  static TimePoint call_time;
+  ClientCore& client = cluster.start_ready_client();
+  call_time = cluster.get_time() + 6s;
+  client.set_coarse_clock([] { return call_time; });
+  submit_orders({"a"});
+  EXPECT_THAT(cluster.take_submitted_entries(),
+              ElementsAre(testing::Field(&Entry::kind, session::EntryKind::kMove)));
+}
+
+// The leader's clock is behind, so the timestamp precedes the start.
+TEST_F(SessionFailureTest, OrderThatMayPrecedeTheResumptionIsRefused) {
+  cluster.start_client();
+  submit_orders({"a"});
+  cluster.advance_time(100ms);
+  answer_with_resumption(cluster.wall_time - 1s, 10ms, 10ms);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
+  EXPECT_THAT(cluster.take_submitted_entries(), SizeIs(1));
+}
+
+TEST_F(SessionFailureTest, NumberedOrderThatMayPrecedeTheResumptionClosesItsClient) {
+  cluster.start_client({.first_order_number = 1});
+  submit_orders({"a"});
+  cluster.advance_time(100ms);
+  answer_with_resumption(cluster.wall_time - 1s, 10ms, 10ms);
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kSuspended);
+}
+
+TEST_F(SessionFailureTest, OrderAfterTheResumptionIsKeptWhateverTheTimestamp) {
+  cluster.start_client();
+  submit_orders({"a"});
+  cluster.advance_time(100ms);
+  answer_with_resumption(cluster.wall_time + 1h, 110ms, 110ms);
+  EXPECT_THAT(cluster.outcomes, IsEmpty());
+  EXPECT_THAT(cluster.take_submitted_entries(), SizeIs(1));
+}
+
+TEST_F(SessionFailureTest, LaggingReplicaAndFastLeaderDoNotCloseAClientAfterTheResumption) {
+  cluster.start_client({.should_resume = true, .has_waiting_orders = true});
+  cluster.advance_time(100ms);
+  answer_with_resumption(cluster.wall_time + 1s, 0ms, 110ms);
+  EXPECT_THAT(cluster.take_submitted_entries(), SizeIs(1));
+}
+
+TEST_F(SessionFailureTest, LiarsCannotHideAMissedSuspension) {
+  cluster.start_client({.should_resume = true, .has_waiting_orders = true});
+  cluster.advance_time(100ms);
+  answer_with_resumption(cluster.wall_time + 5s, 10ms, 1h);
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kSuspended);
 }
 
 // The predecessor started while the host's clock was 601 ms ahead, and its opening committed late.
