@@ -12,10 +12,13 @@ Only *orders* can be stale, and an order that is accepted after the first status
 | Evidence | Result |
 |---|---|
 | Every stated age exceeds the client's, or the timestamp is over 4 s before its start | It started later, and opens |
-| The timestamp is after its start, by over 4 s or with no stated age above the client's | It started earlier, and closes |
+| The timestamp is over 4 s after its start. For a client with waiting orders, any time after it suffices if no stated age exceeds the client's | It started earlier, and closes |
 | Anything else | It refuses its pending orders and opens. With numbered pending orders it closes, since a refusal would leave a gap |
 
 Both scripts then showed 0 failures, in 10 and 8 rounds. `fenceline submit` accepts no order before it is ready, so it opens in the third case.
+
+**A wrong guess.** The first version applied the second half of that second row to every client. Without the simulator's retries, 1 of seeds 1 to 1,500 then failed: in seed 960, a replica
+applied the resumption 18 ms late, and a client without any order was closed. Such a client has nothing that could be stale.
 
 | Not chosen | Why |
 |---|---|
@@ -23,7 +26,7 @@ Both scripts then showed 0 failures, in 10 and 8 rounds. `fenceline submit` acce
 | Let replicas state whether they applied the resumption live | It needs a new field in a nested value, and a replica that lags cannot know |
 | Close whenever the ages do not prove a later start | After a restart of the replicas, it closes clients whose resumption was days ago |
 
-Two limits remain. If every replica of the quorum has restarted or lagged, and the leader's clock is ahead, a new client still looks like an older one and closes.
+Two limits remain. If every replica of the quorum has restarted or lagged, and the leader's clock is ahead, a new client with waiting orders still looks like an older one and closes.
 And the input of a `submit` that started less than the timestamp's error before the resumption is sent.
 
 ## A successor

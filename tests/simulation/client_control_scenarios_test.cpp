@@ -269,6 +269,7 @@ class MissedSuspensionScenario : public ClientControlScenario,
 };
 
 TEST_P(MissedSuspensionScenario, ClientWithoutAStatusOpensNoSession) {
+  client.get_options().has_waiting_orders = true;
   simulation.get_network().cut_both_ways({&client}, simulation.get_replicas());
   restart_client();
   suspend_and_resume_client();

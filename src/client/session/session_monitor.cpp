@@ -188,8 +188,7 @@ void SessionMonitor::query_own_opening(const session::ClientStatus& status) {
 
 void SessionMonitor::decide_opening(const session::ClientStatus& status) {
   const bool has_lost_opening = state_.get_phase() == SessionPhase::kOpening;
-  const bool has_orders = options_.has_waiting_orders || orders_.get_pending_count() > 0;
-  if (can_duplicate_orders() && has_lost_opening && has_orders) {
+  if (can_duplicate_orders() && has_lost_opening && has_orders()) {
     listener_.end_session(make_lost_opening_error(context_.id, state_.get_number()));
   } else if (start_time_.needs_another_status(status)) {
     query_status();
@@ -206,7 +205,7 @@ void SessionMonitor::decide_opening(const session::ClientStatus& status) {
 }
 
 std::optional<Error> SessionMonitor::refuse_stale_orders(const session::ClientStatus& status) {
-  const StartOrder order = start_time_.compare_with_resumption(status);
+  const StartOrder order = start_time_.compare_with_resumption(status, has_orders());
   if (order == StartOrder::kBeforeResumption) {
     return make_missed_suspension_error(context_.id);
   }

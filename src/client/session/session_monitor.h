@@ -5,8 +5,8 @@
 // only with proof that n is used, so no opening that stays in flight can supersede the session of a
 // later process. A clock can refuse an opening, and never grants one. A client that holds
 // unnumbered orders signs no further opening once one has lost its number. A client opens no
-// session after a suspension within its lifetime, and sends no order that may be older than the
-// resumption. Thread: the core's.
+// session after a suspension that it knows to be within its lifetime, and sends no order that may
+// be older than the resumption. Thread: the core's.
 #pragma once
 
 #include "client/reads/query_channel.h"
@@ -78,6 +78,9 @@ class SessionMonitor {
   // must close the client, if any.
   [[nodiscard]] std::optional<Error> refuse_stale_orders(const session::ClientStatus& status);
   void open_next_session(const session::ClientStatus& status);
+  [[nodiscard]] bool has_orders() const {
+    return options_.has_waiting_orders || orders_.get_pending_count() > 0;
+  }
   // Whether the client submits its orders whatever another process has delivered.
   [[nodiscard]] bool can_duplicate_orders() const {
     return !options_.first_order_number && (!options_.should_resume || options_.has_waiting_orders);

@@ -77,7 +77,8 @@ class StartTime {
         time_ != local_wall_time_ || time_ - lower_bound_ > timeouts::kMaxPreciseStatusLatency;
     const bool is_imprecise = is_clock_suspect && latency_ > timeouts::kMaxPreciseStatusLatency;
     const bool is_resumption_uncertain =
-        can_resumption_be_older_ && compare_with_resumption(status) == StartOrder::kUnknown;
+        can_resumption_be_older_ &&
+        compare_with_resumption(status, /*has_orders=*/true) == StartOrder::kUnknown;
     return status_count_ < kMaxStatusCount &&
            (is_order_uncertain || is_imprecise || is_resumption_uncertain);
   }
@@ -100,14 +101,16 @@ class StartTime {
   }
 
   // The lowest stated age can prove a later start. No age proves an earlier one, since a replica
-  // that lags, restarts or lies understates it. The resumption's timestamp counts by itself only
-  // beyond its largest error.
-  [[nodiscard]] StartOrder compare_with_resumption(const session::ClientStatus& status) const {
+  // that lags, restarts or lies understates it. Within its largest error, the resumption's
+  // timestamp counts only against a client with waiting orders, and only if no age contradicts it.
+  [[nodiscard]] StartOrder compare_with_resumption(const session::ClientStatus& status,
+                                                   bool has_orders) const {
     if (status.resumption_time == WallTime{} || status.min_resumption_age > get_age() ||
         time_ - session::kMaxClockLag > status.resumption_time) {
       return StartOrder::kAfterResumption;
     }
-    const Duration max_error = can_resumption_be_older_ ? session::kMaxClockLag : Duration::zero();
+    const Duration max_error =
+        has_orders && !can_resumption_be_older_ ? Duration::zero() : session::kMaxClockLag;
     return time_ + max_error < status.resumption_time ? StartOrder::kBeforeResumption
                                                       : StartOrder::kUnknown;
   }

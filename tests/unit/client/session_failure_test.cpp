@@ -338,6 +338,14 @@ TEST_F(SessionFailureTest, LaggingReplicaAndFastLeaderDoNotCloseAClientAfterTheR
   EXPECT_THAT(cluster.take_submitted_entries(), SizeIs(1));
 }
 
+// The whole quorum has lagged, and the leader's clock is ahead.
+TEST_F(SessionFailureTest, ClientWithoutOrdersOpensJustAfterTheResumption) {
+  cluster.start_client({.should_resume = true});
+  cluster.advance_time(100ms);
+  answer_with_resumption(cluster.wall_time + 1s, 0ms, 0ms);
+  EXPECT_THAT(cluster.take_submitted_entries(), SizeIs(1));
+}
+
 TEST_F(SessionFailureTest, LiarsCannotHideAMissedSuspension) {
   cluster.start_client({.should_resume = true, .has_waiting_orders = true});
   cluster.advance_time(100ms);
