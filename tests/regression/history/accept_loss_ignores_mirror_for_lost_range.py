@@ -25,7 +25,7 @@ with Cluster(tuning=SMALL) as cluster:
     if not IS_CONTROL:
         corrupt_segment(min(get_data_directory(cluster, 0).glob("*.seg")), 2_500_000)
     start_memory_nodes(cluster, range(1, 5))
-    code, report, errors = cluster.run("admin", "accept-loss", "--keep-unproven")
+    code, report, errors = cluster.run("admin", "accept-loss")
     print(report + errors)
     if code != 0:
         finish(code == 1, f"expected the whole history or a refusal; got exit code {code}")
