@@ -8,6 +8,8 @@ promise with them; a failed assertion or a crash does not count. A mutant that b
 promise names the `program` of its test, and then a failed assertion counts. One that edits an
 inline function of a widely included header may list the `sources` that call it, and then only those
 are compiled.
+
+The mutants in workflows/ need real processes, and run_workflow_mutants.py runs them.
 """
 
 import argparse
@@ -61,6 +63,11 @@ def load_mutant(name: str) -> Mutant:
     program = table.get("program", SIMULATION_PROGRAM)
     sources = table.get("sources", [])
     return Mutant(name, program, table["test"], edits, sources, "program" in table)
+
+
+def list_mutants(pattern: str) -> list[str]:
+    paths = sorted(MUTANT_DIRECTORY.glob(pattern))
+    return [str(path.relative_to(MUTANT_DIRECTORY).with_suffix("")) for path in paths]
 
 
 def check_edits(mutants: list[Mutant]) -> None:
@@ -202,7 +209,7 @@ def main() -> int:
                         help="only check that the edits still match the sources")
     arguments = parser.parse_args()
 
-    names = arguments.names or sorted(path.stem for path in MUTANT_DIRECTORY.glob("*.toml"))
+    names = arguments.names or list_mutants("**/*.toml" if arguments.check_edits else "*.toml")
     mutants = [load_mutant(name) for name in names]
     check_edits(mutants)
     if arguments.check_edits:

@@ -41,7 +41,7 @@ endfunction()
 
 # Each <area>/<name>.py becomes the test of that name, and its control <area>/<name>.control.
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.py)
-list(FILTER scripts EXCLUDE REGEX "^(programs|support)/")
+list(FILTER scripts EXCLUDE REGEX "^(programs|support|workflows)/")
 list(TRANSFORM scripts REPLACE "\\.py$" "")
 foreach(name ${scripts})
   if(name IN_LIST load_tests)
@@ -65,4 +65,10 @@ foreach(name ${scripts})
     string(PREPEND label load_)
   endif()
   add_regression_test(${name}.control ${name} ${label} --control)
+endforeach()
+
+# Together, these seeds catch every mutant in tests/mutants/workflows.
+foreach(seed 3 9 11 14 89 321 2964)
+  add_regression_test(workflows/seed_${seed} workflows/run_seed regression ${seed})
+  set_tests_properties(workflows/seed_${seed} PROPERTIES COST 100)
 endforeach()
