@@ -65,7 +65,7 @@ with Cluster(clients=2000) as cluster:
     progress_path = cluster.root / "progress"
     with open(progress_path, "w") as progress:
         subscriber = cluster.popen(
-            [subscriber_program, distant_directory, 1, 0, 1], stdout=progress
+            [subscriber_program, distant_directory, 1, 0], stdout=progress
         )
 
     def measure_lag_seconds() -> float:

@@ -5,16 +5,14 @@ their disks, and are restored from an older backup. With `--control`, each mirro
 """
 import time
 
-from cluster_harness import Cluster, get_program_path, run_checked, wait_until
+from cluster_harness import Cluster, run_checked, wait_until
 from restore_helpers import commit_orders, erase_node, parse_loss_report, start_memory_nodes
-from stress_support import raise_descriptor_limit
+from stress_support import MirrorConsumers
 from verdict import IS_CONTROL, fail_setup, finish
 
 CONSUMERS_PER_MIRROR = 450 if IS_CONTROL else 550
 
-raise_descriptor_limit(4 * CONSUMERS_PER_MIRROR)
 with Cluster() as cluster:
-    program_path = get_program_path("many_subscribers")
     cluster.start_all()
     for mirror_id in range(2):
         run_checked(cluster, "admin", "add-mirror", "--id", mirror_id, "--host", "127.0.0.1")
@@ -28,14 +26,9 @@ with Cluster() as cluster:
         fail_setup(f"the mirrors are {list_mirror_values('state')}")
     commit_orders(cluster, 10, size=32)
     run_checked(cluster, "backup", "--output", cluster.root / "backup")
-    progress_path = cluster.root / "progress"
-    with open(progress_path, "w") as progress:
-        cluster.popen([program_path, cluster.dir, 2 * CONSUMERS_PER_MIRROR, 2, 1], stdout=progress)
+    consumers = MirrorConsumers(cluster, 2 * CONSUMERS_PER_MIRROR)
     last_slot = commit_orders(cluster, 500, size=32)
-    if not wait_until(lambda: f"\n{last_slot + 1} 0" in progress_path.read_text(), 40):
-        fail_setup(
-            f"the consumers did not reach slot {last_slot}: {progress_path.read_text()[-200:]}"
-        )
+    consumers.wait_for_slot(last_slot)
     time.sleep(1)
     print("before the loss:", list_mirror_values("state"), list_mirror_values("consumers"))
 

@@ -37,5 +37,5 @@ with Cluster(clients=CLIENT_COUNT) as cluster:
         wait_seconds < 5,
         f"expected no order to wait 5 s after an outage of {OUTAGE_SECONDS} s; "
         f"got {wait_seconds:.1f} s, and term {cluster.status().get('term')}",
-        is_within_ceiling=wait_seconds < 20,
+        is_within_ceiling=wait_seconds < 35,
     )

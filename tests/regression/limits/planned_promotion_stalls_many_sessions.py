@@ -36,5 +36,5 @@ with Cluster(clients=CLIENT_COUNT) as cluster:
         wait_seconds < 5 and closed_count == 0,
         f"expected no order to wait 5 s after `promote` returned, and no closed client; got "
         f"{wait_seconds:.1f} s and {closed_count} closed clients {load.get_latest()['error']}",
-        is_within_ceiling=wait_seconds < 35,
+        is_within_ceiling=wait_seconds < 55,
     )

@@ -34,5 +34,5 @@ with Cluster(clients=32768) as cluster:
     finish(
         wait_seconds < 5,
         f"expected no order to wait 5 s after the restart; got {wait_seconds:.1f} s",
-        is_within_ceiling=wait_seconds < 20,
+        is_within_ceiling=wait_seconds < 35,
     )

@@ -1,5 +1,5 @@
 // Runs many subscribers on one thread. Prints their lowest next slot and error count each 200 ms.
-// Usage: many_subscribers CLUSTER COUNT MIRROR_COUNT FROM_SLOT
+// Usage: many_subscribers CLUSTER COUNT MIRROR_COUNT
 // They prefer the mirrors in turn. With MIRROR_COUNT 0, they follow the memory nodes.
 #include <cstdio>
 #include <cstdlib>
@@ -19,7 +19,7 @@ int main(int /*argument_count*/, char** arguments) {
   std::string last_error;
   for (int index = 0; index < subscriber_count; ++index) {
     SubscriberOptions options;
-    options.from_slot = atoll(arguments[4]);
+    options.from_slot = 1;
     options.on_order = [](const DeliveredOrder&) {};
     options.on_error = [&](const Error& error) {
       ++error_count;
