@@ -12,6 +12,9 @@ Found by an independent tester, which is a model. The login waited in a paused g
 
 The probe precedes the login queue, so it keeps the queue's pacing, and follows the login's registration, so it keeps the order of arrival.
 
-**Cost.** A login that has waited takes up to 0.8 s and a round trip longer. A proxy answers the probe for its member, so that limit stands.
+A first version continued at the answer. That comes at once after a silence of 1 s, and 0.75 s later after one of 0.25 s, so it reordered the logins of two paused gateways
+(`gateway/later_packet_redates_old_login`). Every probe now takes 0.75 s, which is like a longer pause.
+
+**Cost.** A login that has waited takes 0.75 s and up to a round trip longer. A proxy answers the probe for its member, so that limit stands.
 
 **Tests.** `gateway/stale_login_ends_newer_connection`. `gateway/stale_login_costs_no_order` required a stale login to win after a silent close, which the probe now detects. It keeps that socket open instead.

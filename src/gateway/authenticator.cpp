@@ -16,6 +16,7 @@ namespace fenceline::gateway {
 namespace {
 
 constexpr std::chrono::seconds kAcceptRetryInterval(1);
+constexpr std::chrono::seconds kMinReportedDelay(2);
 
 }  // namespace
 
@@ -149,8 +150,16 @@ Authenticator::NewConnection::State Authenticator::NewConnection::read_request(T
 
 void Authenticator::NewConnection::request_check() {
   state_ = State::kAwaitingCheck;
-  const auto run_check = [this](TimePoint now) {
+  const auto run_check = [this, start_time = std::chrono::steady_clock::now()](TimePoint now) {
     state_ = check_password(now);
+    if (state_ == State::kPassedOn && now - start_time >= kMinReportedDelay) {
+      owner_.write_log_(
+          LogLevel::kWarning,
+          fmt::format("{} from {}: the login waited {} s behind wrong passwords for its username; "
+                      "block their source, at the proxy if it shares this address",
+                      request_.username, peer_address_,
+                      (now - start_time) / std::chrono::seconds(1)));
+    }
     owner_.connections_.schedule_update(id_);
     return state_ == State::kPassedOn;
   };

@@ -9,7 +9,9 @@ namespace {
 
 // No member gives up on a login and completes another in less.
 constexpr std::chrono::milliseconds kMaxSilence(250);
-// The kernel sends a probe every second.
+// The kernel sends a probe after each second of silence. An earlier answer counts only then, since
+// a login with a shorter silence would otherwise be overtaken on another gateway.
+constexpr Duration kMinProbeDuration = std::chrono::seconds(1) - kMaxSilence;
 constexpr std::chrono::seconds kProbeTimeout(5);
 
 // The time since the peer's last segment, or zero if the connection has ended.
@@ -38,7 +40,7 @@ PeerProbe::PeerProbe(int socket, TimePoint now) : socket_(socket), start_time_(n
 }
 
 PeerProbe::State PeerProbe::poll_state(TimePoint now) {
-  if (state_ != State::kPending) {
+  if (state_ != State::kPending || now < start_time_ + kMinProbeDuration) {
     return state_;
   }
   // Without an answer, the silence exceeds the probe's age by at least kMaxSilence.

@@ -103,6 +103,7 @@ set(long_tests
     core/resumption_slow_after_rolling_restart
     core/resumption_waits_for_replays
     engine/one_replica_silences_archive_alerts
+    gateway/backlog_beyond_read_ahead
     gateway/pause_triggers_heartbeat_timeouts
     gateway/size_limit_blocks_restore
     gateway/unstored_replay_ends_live_connection
