@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Fenceline VERSION 0.4.1 LANGUAGES CXX
+project(Fenceline VERSION 0.5.0 LANGUAGES CXX
         DESCRIPTION "Byzantine-tolerant order sequencer on permission-fenced remote memory")
 
 set(CMAKE_CXX_STANDARD 20)
