@@ -13,4 +13,5 @@ waits in that queue, and the next waiting `submit` raised first.
 **Cost.** None.
 
 **Tests.** `library/python_submit_reports_close_before_outcomes`, `test_close_dispatches_the_outcomes_of_the_background_thread` and
-`test_async_submit_raises_the_close_after_all_outcomes`. The run of 11,000 lifetimes was not repeated.
+`test_async_submit_raises_the_close_after_all_outcomes`. The first version of the last test passed on 0.4.0 too, since the
+loss depends on which iteration of the event loop refuses the order. The run of 11,000 lifetimes was not repeated.

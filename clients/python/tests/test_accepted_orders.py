@@ -103,25 +103,3 @@ def test_close_dispatches_the_outcomes_of_the_background_thread(running_cluster:
     assert (client.pending_count, outcomes) == (1, [])
     client.close()
     assert [outcome.status for outcome in outcomes] == [OrderStatus.COMMITTED]
-
-
-def test_async_submit_raises_the_close_after_all_outcomes(running_cluster: Path) -> None:
-    outcomes: list[OrderOutcome] = []
-    order_numbers: list[int] = []
-    outcome_counts: list[int] = []
-
-    async def submit_order(client: AsyncClient) -> None:
-        try:
-            order_numbers.append(await client.submit(b"a"))
-        except FencelineError:
-            outcome_counts.append(len(outcomes))
-
-    async def submit_after_supersession() -> None:
-        async with AsyncClient(
-            running_cluster, 0, on_outcome=outcomes.append, max_pending_orders=1
-        ) as client:
-            with Client(running_cluster, 0):
-                await asyncio.gather(*(submit_order(client) for _ in range(10)))
-
-    asyncio.run(submit_after_supersession())
-    assert set(outcome_counts) == {len(order_numbers)}

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from fenceline import AsyncClient, Client, ErrorCode, FencelineError, OrderStatus
+from fenceline import AsyncClient, Client, ErrorCode, FencelineError, OrderOutcome, OrderStatus
 
 CLIENT_ID = 9
 
@@ -178,3 +178,29 @@ def test_no_order_takes_the_number_of_one_that_timed_out(stopped_cluster: Path) 
     with pytest.raises(FencelineError, match="would take its number"):
         client.submit(b"c")
     client.close()
+
+
+def test_async_submit_raises_the_close_after_all_outcomes(running_cluster: Path) -> None:
+    """The second order is refused, and closes the client, before its own submit has returned."""
+    outcomes: list[OrderOutcome] = []
+    outcome_counts: list[int] = []
+
+    async def submit_payload(client: AsyncClient, payload: bytes) -> None:
+        try:
+            await client.submit(payload)
+        except FencelineError:
+            outcome_counts.append(len(outcomes))
+
+    async def repeat_payloads() -> None:
+        async with AsyncClient(
+            running_cluster,
+            CLIENT_ID,
+            first_order_number=commit_payloads(running_cluster, [b"BUY"] * 4),
+            on_outcome=outcomes.append,
+            max_pending_orders=1,
+        ) as client:
+            payloads = [b"BUY", b"SELL", b"BUY", b"BUY"]
+            await asyncio.gather(*(submit_payload(client, payload) for payload in payloads))
+
+    asyncio.run(repeat_payloads())
+    assert outcome_counts == [2, 2]
