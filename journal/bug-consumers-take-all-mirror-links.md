@@ -13,4 +13,5 @@ short. A link that the mirror closes now also leaves the tables of the site fenc
 
 **Cost.** A standby's mirror holds up to ten times as many idle links.
 
-**Tests.** `limits/full_mirror_hides_history_from_accept_loss`, `standby/consumers_lock_out_promotion`.
+**Tests.** `limits/full_mirror_hides_history_from_accept_loss`, `standby/consumers_lock_out_promotion`,
+`MirrorScenario.OnlyReadingSubscribersCountTowardsTheConsumerLimit`.

@@ -189,6 +189,33 @@ TEST_F(MirrorScenario, StalledConsumerIsDroppedAndResumesWithoutAGap) {
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }
 
+TEST_F(MirrorScenario, OnlyReadingSubscribersCountTowardsTheConsumerLimit) {
+  constexpr size_t kLimit = mirror::ConsumerService::kMaxConsumerCount;
+  const auto add_peer = [&](Principal principal, const auto& request) -> ScriptedPeer& {
+    ScriptedPeer& peer = simulation_.add_scripted_peer(principal);
+    peer.send_to({&get_mirror(2)}, request);
+    return peer;
+  };
+  const auto is_served = [&](Principal principal) {
+    const ScriptedPeer& peer = add_peer(principal, learner::MirrorStatusRequest{});
+    simulation_.run_for(100ms);
+    return !peer.get_frames().empty();
+  };
+  const Principal subscriber{Role::kSubscriber};
+  for (size_t index = 0; index < kLimit; ++index) {
+    add_peer(subscriber, config::PromotionRequest{});
+  }
+  simulation_.run_for(100ms);
+  EXPECT_TRUE(is_served(subscriber));
+  for (size_t index = 1; index < kLimit; ++index) {
+    add_peer(subscriber, learner::MirrorStatusRequest{});
+  }
+  simulation_.run_for(100ms);
+  EXPECT_EQ(get_mirror(2).get_metric("dropped_consumers_total", "too_many"), 0);
+  EXPECT_FALSE(is_served(subscriber));
+  EXPECT_TRUE(is_served(kOperatorPrincipal));
+}
+
 TEST_F(MirrorScenario, PausedDeliveryReceivesOnlyItsWindow) {
   SubscriberProcess& consumer = add_consumer(1);
   ASSERT_TRUE(catch_up(consumer));
