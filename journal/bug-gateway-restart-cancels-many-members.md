@@ -15,7 +15,7 @@ The runs were on 32 cores at a load of 120 to 150, where the cluster took about 
 | 256 handovers at a time, and no limit of openings | 4,975 of 18,000 were handed over |
 | 48 handovers and 100 openings | 2,730, and 10,894 leases expired. The wrong guess was a collapse of the logins: the program's watchdog still ended the process 6 s after SIGTERM |
 | The watchdog follows the handovers | All 12,986 that the script waited for in its 25 s. With 6,000 members, one run handed over all, and one collapsed: an opening left the count after 2 s, so 400 a second were admitted however slow the replicas were |
-| A slow opening counts as four | 6,000 of 6,000, with no rejection |
+| A slow opening counts as four | 6,000 of 6,000, with no rejection. Later, at a load of about 45: 18,000 of 18,000 in 6.1 s, in one run |
 
 **Cost.** The exit takes as long as the handovers. In an outage, a worker rejects 100 or fewer logins every 5 s, and the others wait for their answer.
 
