@@ -1,5 +1,6 @@
 #include "history/generation_copy.h"
 
+#include <atomic>
 #include <thread>
 
 #include "base/error.h"

@@ -1,5 +1,6 @@
 #include "history/loss_planner.h"
 
+#include <atomic>
 #include <deque>
 
 #include <fmt/format.h>

@@ -8,7 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 uint64_t count_frames(const SimulationOptions& options = make_one_mirror_options()) {
   Sites sites(options);
