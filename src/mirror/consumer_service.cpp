@@ -18,6 +18,22 @@ Duration choose_send_interval(size_t consumer_count) {
                             consumer_count * std::chrono::microseconds(20));
 }
 
+// In an outage, every subscriber of the cluster asks each mirror for its status. That takes no
+// share of the limit.
+bool needs_admission(const auto& consumer) {
+  return consumer.role == Role::kSubscriber && !consumer.stream && !consumer.checkpoint_request &&
+         !consumer.is_reading;
+}
+
+bool is_full(const auto& consumers) {
+  const auto is_admitted = [](const auto& entry) {
+    return entry.second.role == Role::kSubscriber && !needs_admission(entry.second);
+  };
+  return consumers.size() >= ConsumerService::kMaxConsumerCount &&
+         std::cmp_greater_equal(std::ranges::count_if(consumers, is_admitted),
+                                ConsumerService::kMaxConsumerCount);
+}
+
 ReadStatus get_read_status(const Error& error) {
   return error.code == ErrorCode::kOutOfRetention ? ReadStatus::kOutOfRetention
                                                   : ReadStatus::kUnavailable;
@@ -40,7 +56,7 @@ uint64_t find_gap_end(const memory::HistoryIndex& history, uint64_t batch_count,
 void ConsumerService::add_link(wire::LinkId link, Role role) {
   if (role != Role::kSubscriber) {
     admit_consumer(link, role);
-  } else if (idle_links_.size() < max_idle_link_count_) {
+  } else if (idle_links_.size() + consumers_.size() < max_idle_link_count_ + kMaxConsumerCount) {
     idle_links_.insert(link);
   } else {
     refuse_link(link);
@@ -62,14 +78,21 @@ void ConsumerService::close_links() {
 bool ConsumerService::handle_frame(wire::LinkId link, ByteView frame, learner::LogSource& source) {
   const auto request =
       wire::decode_message<learner::MirrorRequest>(frame, host_.get_link_format(link));
-  if (request && idle_links_.erase(link) > 0 && !admit_consumer(link, Role::kSubscriber)) {
-    return true;
+  if (request && idle_links_.erase(link) > 0) {
+    consumers_[link] = {.drain_time = host_.get_time()};
   }
   const auto found = consumers_.find(link);
   if (found == consumers_.end() || !request) {
     return false;
   }
   Consumer& consumer = found->second;
+  const bool is_read = std::holds_alternative<memory::CheckpointRequest>(*request) ||
+                       std::holds_alternative<learner::FollowRequest>(*request);
+  if (is_read && needs_admission(consumer) && is_full(consumers_)) {
+    consumers_.erase(found);
+    refuse_link(link);
+    return true;
+  }
   std::visit(
       Overloaded{
           [&](const learner::MirrorStatusRequest& /*request*/) { consumer.needs_status = true; },
@@ -100,10 +123,12 @@ TimePoint ConsumerService::poll(const learner::LogSource& source, const Freshnes
     measure_backlogs();
   }
   TimePoint deadline = next_measurement_time_;
+  const bool can_admit = !is_full(consumers_);
   for (auto& [link, consumer] : consumers_) {
     if (consumer.needs_status && has_room(link)) {
       consumer.needs_status = false;
-      send_status(link, source, freshness);
+      // A subscriber selects no mirror that states no confirmation.
+      send_status(link, source, can_admit || !needs_admission(consumer) ? freshness : Freshness{});
     }
     if (consumer.needs_summary && has_room(link)) {
       consumer.needs_summary = false;

@@ -197,18 +197,19 @@ TEST_F(MirrorScenario, OnlyReadingSubscribersCountTowardsTheConsumerLimit) {
     return peer;
   };
   const auto is_served = [&](Principal principal) {
-    const ScriptedPeer& peer = add_peer(principal, learner::MirrorStatusRequest{});
+    const ScriptedPeer& peer = add_peer(principal, memory::CheckpointRequest{1});
     simulation_.run_for(100ms);
     return !peer.get_frames().empty();
   };
   const Principal subscriber{Role::kSubscriber};
   for (size_t index = 0; index < kLimit; ++index) {
     add_peer(subscriber, config::PromotionRequest{});
+    add_peer(subscriber, learner::MirrorStatusRequest{});
   }
   simulation_.run_for(100ms);
   EXPECT_TRUE(is_served(subscriber));
-  for (size_t index = 1; index < kLimit; ++index) {
-    add_peer(subscriber, learner::MirrorStatusRequest{});
+  for (size_t index = 0; index < kLimit; ++index) {
+    add_peer(subscriber, learner::FollowRequest{.request_id = 1});
   }
   simulation_.run_for(100ms);
   EXPECT_EQ(get_mirror(2).get_metric("dropped_consumers_total", "too_many"), 0);
