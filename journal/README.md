@@ -145,6 +145,23 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [An audit of the real-process tests](ci-test-audit.md)
 - [Compile time](compile-time.md)
 
+### The rules of release 0.5.0
+
+- [Testing every alert rule in every environment](alert-rule-matrix.md)
+- [Which gaps an archive may have](archive-gaps.md)
+- [Three failures of the engine library that stay limits](engine-limits.md)
+- [When a gateway may delete its index](gateway-index-deletion.md)
+- [How far the gateway reads ahead](gateway-read-ahead.md)
+- [H3 stays: a restarted site waits for its standby](limit-restarted-site-waits-for-standby.md)
+- [What a mirror may delete, skip and report](mirror-evidence.md)
+- [What a mirror's key may do](mirror-grants.md)
+- [One inventory and one planner after a loss](one-planner.md)
+- [What a planned promotion requires before it seals](promotion-preconditions.md)
+- [Who sends a Python client's orders at the end of the program](python-exit.md)
+- [How a restore ends exactly where it says](restore-end.md)
+- [The operator's settings travel with the generation](settings-across-generations.md)
+- [What may decide that a client started before a resumption, or before another process](start-evidence.md)
+
 ## Bugs
 
 - [A1: an old backup shortened the survivor's history](bug-a1-old-backup-overrides-survivor.md)
@@ -163,12 +180,18 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [The example engine failed when a restore abandoned a close in a quiet period](bug-abandoned-close-after-quiet-period.md)
 - [Abandoned copy files stayed without a retention rule](bug-abandoned-copy-files-stay.md)
 - [Abandoned reads caused a false "not committing"](bug-abandoned-read-reports-not-committing.md)
+- [A mirror's restart made a gateway discard its index](bug-absent-mirror-resets-index.md)
 - [`accept-loss` exited 0 although the only copy of the history was unreadable](bug-accept-loss-hides-read-error.md)
 - [In generation 0, `accept-loss` ignored the loss of old history](bug-accept-loss-ignores-first-generation-gap.md) (superseded)
 - [`accept-loss` repeated a superseded revocation](bug-accept-loss-repeats-old-revocation.md)
+- [`accept-loss` decided whether history was lost without asking the mirrors](bug-accept-loss-trusts-rebuilt-nodes.md)
 - [`admin` did not name full disks](bug-admin-hides-full-disks.md)
+- [No alert fired when service discovery removed a cluster's targets](bug-alerts-miss-removed-targets.md)
 - [One cluster silenced the alerts of another, and no rule covered the gateway](bug-alerts-mix-clusters.md)
 - [`--absent-disks-are-erased` dropped a survivor that answered](bug-answering-survivor-dropped.md)
+- [A new archiving mirror never started once all nodes had been filled by a backfill](bug-archive-never-starts-after-backfill.md)
+- [An archive's hold advanced over history that the archive lacked](bug-archive-not-contiguous-from-hold.md)
+- [One damaged checkpoint on the mirror's disk stopped archiving](bug-archiver-stuck-on-damaged-checkpoint.md)
 - [Thousands of asyncio reads slowed each other down](bug-async-reads-wake-at-every-poll.md)
 - [B1: an abandoned login committed its orders](bug-b1-abandoned-login.md) (superseded)
 - [B10: clocks of replaced or stopped replicas still counted](bug-b10-obsolete-clock-statements.md)
@@ -190,6 +213,8 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [B7: re-keying re-enabled a revoked key, and `add-client` replaced keys unasked](bug-b7-rekeying.md)
 - [B8: live sessions expired whenever the renewer stalled](bug-b8-renewals-depend-on-one-session.md)
 - [B9: the second cluster of a poller got no renewals](bug-b9-one-lease-for-two-clusters.md)
+- [H1: after a promotion without a fault, reads of older slots waited up to 11.7 s](bug-backfill-waits-for-stale-summaries.md)
+- [An outage closed a live member, and a hung one traded for 30 s](bug-backlog-closes-live-member.md)
 - [Retention outruns the acknowledgments of an outage's backlog](bug-backlog-outruns-retention.md)
 - [`backup` exited 0 without the acknowledged orders, and three faults near it](bug-backup-without-majority.md)
 - [An invalid packet dropped the valid orders before it](bug-bad-packet-drops-earlier-orders.md)
@@ -217,10 +242,15 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [C7: a subscriber that reached four healthy nodes got nothing](bug-c7-subscriber-stalls-on-backup-path.md)
 - [C8: with f = 0, an isolated replica took the leadership and kept it](bug-c8-isolated-leader.md)
 - [C9: old entries were found one replay at a time](bug-c9-one-replay-per-old-entry.md)
+- [`AWS_CA_BUNDLE` did not replace the system's roots](bug-ca-bundle-adds-to-system-roots.md)
+- [An order from a slow callback timed out after 0 ms](bug-callback-order-times-out-at-once.md)
 - [CPU quotas of cgroup v1 were ignored](bug-cgroup1-quota-ignored.md)
 - [Without direct I/O, recovery took cached pages for durable ones](bug-clean-pages-pass-for-durable.md)
+- [U12: a client that started after `resume-client` was refused as stale](bug-client-after-resumption-refused-as-stale.md)
 - [A clock step made a client yield to its dead predecessor](bug-clock-step-blocks-resumption.md)
 - [A closed session failed to resume in an idle log](bug-closed-session-not-resumed-in-idle-log.md)
+- [`set-retention` succeeded on the replaced site](bug-commands-reach-replaced-site.md)
+- [Consumers locked the operator out of the mirrors](bug-consumers-take-all-mirror-links.md)
 - [A forward step of three replicas' clocks revives an old login](bug-corrected-replicas-repeat-orders.md) (superseded)
 - [SIGILL without AVX, and an abort at the thread limit](bug-crashes-at-system-limits.md)
 - [D1: `status` counted partitioned nodes](bug-d1-status-counts-partitioned-nodes.md)
@@ -235,9 +265,11 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [D7: `transfer-leadership --to` exited 0 for another leader](bug-d7-transfer-leadership-exit-code.md)
 - [D8: read-only clients evicted the trader's links](bug-d8-readers-evict-the-trader.md)
 - [D9: `tail` timed out in history without orders](bug-d9-tail-timeout.md)
+- [One damaged message made a gateway delete all counts](bug-damaged-chunk-deletes-intact-counts.md)
 - [`restore` did not check mirrored history](bug-damaged-copy-file-is-restored.md)
 - [A damaged, full node took no retention rule](bug-damaged-full-node-refuses-retention.md)
 - [A deferred trim needed a replica again](bug-deferred-trim-needs-replica.md)
+- [A destroyed client's leased session opened late and stayed open](bug-destroyed-client-session-stays-open.md)
 - [`vote-from-disk` let a former store vote beside a witness](bug-disk-vote-confirms-former-store.md)
 - [`vote-from-disk` exited 1 although it had resumed trading](bug-disk-vote-fails-after-success.md)
 - [Peers confirm a former store after `vote-from-disk` on another host](bug-disk-vote-leaves-no-witness.md) (superseded)
@@ -245,6 +277,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [Orders wait 6 s behind two hung replicas if all hosts are 140 ms apart](bug-distant-nodes-hung-replicas.md)
 - [Followers tolerated a leader that skipped distant memory nodes](bug-distant-nodes-starve-subscriber.md)
 - [An older login on a distant gateway ended the newer one](bug-distant-old-login-supersedes-newer.md) (superseded)
+- [A downstream mirror deleted intact history at its upstream's gap or limit](bug-downstream-mirror-follows-gap.md)
 - [A restore drill reached production through the operator's log](bug-drill-operator-log-reaches-production.md)
 - [E1: five seeds reported gaps and wrong resumptions after a restore](bug-e1-checks-across-generations.md)
 - [E10: two liars among the first three clocks held the time back](bug-e10-liars-among-first-clocks.md)
@@ -271,42 +304,56 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [E7: two gateways sharing one index file (refuted)](bug-e7-shared-index-file.md)
 - [E8: a rolled-back or reformatted disk votes as if current](bug-e8-stale-disks-vote.md) (superseded)
 - [E9: a stale cluster file accepted acknowledgments under three replaced keys](bug-e9-stale-cluster-file.md)
+- [`export --generation 0` ended early](bug-earlier-generation-ends-early.md)
 - [A replaced client key was accepted again from another site directory](bug-earlier-key-accepted-again.md) (superseded)
 - [A `read_order_history` seemed to time out after 69 ms](bug-early-history-timeout.md)
+- [After a new generation, a mirror archived into a bare mount point](bug-empty-archive-after-new-generation.md)
 - [After `accept-loss`, an empty node did not count toward a site restart](bug-empty-node-hides-site-restart.md)
 - [The example engine dropped trades when its output failed](bug-engine-drops-trades-on-write-error.md)
+- [An engine exited while the archive's mirror was down](bug-engine-exits-while-archiving-mirror-is-down.md)
+- [A backlog of messages stopped every copy of an engine, at every start](bug-engine-outbox-overflow.md)
 - [The example engine printed the digest of an abandoned history](bug-engine-prints-abandoned-digest.md)
 - [The example engine could not resume its snapshot after a quiet period](bug-engine-restart-fails-after-quiet-period.md)
 - [The example engine resumed a snapshot with session events of an abandoned history](bug-engine-snapshot-keeps-abandoned-events.md)
 - [`tail --events` and `iterate_events` could not resume after a quiet period](bug-event-consumers-fail-after-quiet-period.md)
 - [`accept-loss` ended an intact generation 0](bug-expired-gap-starts-generation.md) (superseded)
+- [A lifecycle rule made the whole archive unrestorable](bug-expired-generation-object.md)
+- [`export` omitted a warning, and left line separators in CSV](bug-export-warning-and-line-separators.md)
 - [One failed disk delayed `replace-replica` by 20 s](bug-failed-disk-delays-replacement.md)
 - [One failed disk made `set-retention` fail although it deleted history](bug-failed-disk-fails-set-retention.md)
 - [One failed disk hung `backup`, `inspect` and `verify`](bug-failed-disk-hangs-backup.md)
 - [An older login on a gateway with a fast clock beats the newest](bug-fast-clock-rejects-newest-login.md) (superseded)
 - [A feed-only gateway was healthy without replicas while it built its index](bug-feed-gateway-healthy-while-indexing.md)
 - [A feed-only gateway was healthy without replicas](bug-feed-gateway-healthy-without-replicas.md)
+- [After a restore, the feed accepted the highest number and unknown session names](bug-feed-position-after-restore.md)
+- [The way back from `finalize-upgrade` failed](bug-finalized-upgrade-blocks-restore.md)
 - [A damaged first checkpoint was never repaired](bug-first-checkpoint-never-repaired.md)
 - [With f = 0, the first three replies of five set the log's time](bug-first-replies-set-log-time.md)
 - [A new cluster does not start while a memory node is cut off](bug-first-start-waits-for-all-nodes.md)
+- [A forked child kept an engine's snapshot lock](bug-forked-child-keeps-snapshot-lock.md)
 - [A former store made `backup` omit acknowledged orders without a warning](bug-former-store-shortens-backup.md)
 - [Retention freed nothing on a full copy-on-write disk](bug-full-copy-on-write-disk.md)
-- [A damaged node reported healthy before it had looked](bug-healthy-before-damage-is-found.md)
 - [On full disks, `set-retention` removed more than it printed](bug-full-disk-removes-unreported-slots.md)
 - [Full disks blocked `accept-loss`](bug-full-disks-block-accept-loss.md)
 - [Full disks hid the end of a session](bug-full-disks-hide-session-end.md)
 - [A lower limit did not revive an index on a full disk](bug-full-index-disk-ignores-lower-limit.md)
 - [An index could not open on a disk without a free block](bug-full-index-disk-keeps-reserve.md)
 - [Survivors with full disks hid the restored history](bug-full-survivors-hide-restored-history.md)
+- [One plain order of the engine's client stopped every copy for good](bug-gateway-account-of-engine-stops-every-copy.md)
+- [A planned restart of a large gateway closed sessions as `superseded`](bug-gateway-restart-cancels-many-members.md)
 - [`/health` missed a hung index disk](bug-health-ok-with-hung-index-disk.md)
+- [A damaged node reported healthy before it had looked](bug-healthy-before-damage-is-found.md)
 - [A history read got no quorum in an idle log](bug-history-read-lacks-quorum-after-retention.md)
+- [Four reads of a hung archive blocked every new consumer of the mirror](bug-hung-archive-blocks-checkpoints.md)
 - [A gateway with a hung index disk did not exit](bug-hung-index-disk-blocks-exit.md)
 - [A hung index disk withheld answers](bug-hung-index-disk-withholds-answers.md)
 - [A hung index disk withheld messages on a gateway without accounts](bug-hung-index-disk-withholds-feed-messages.md)
 - [A hung ingress hid the end of a session](bug-hung-ingress-hides-session-end.md)
+- [Retention of idle batches destroyed a stopped gateway's drop copy](bug-idle-retention-resets-drop-copy.md)
 - [A backup of a minority of the disks omitted acknowledged orders](bug-incomplete-backup-omits-tail.md)
 - [One read error deleted the gateway's index](bug-index-read-error-deletes-messages.md)
 - [The gateway's index at the size of a trading day](bug-index-work-grows-with-size.md)
+- [Write errors on the index disk closed the members every 5 s](bug-index-write-errors-close-members.md)
 - [A replacement reused the key of an interrupted one](bug-interrupted-replacement-reuses-key.md)
 - [A queued login with a wrong session name got a valid one rejected](bug-invalid-login-rejects-valid-login.md)
 - [An old login at an isolated gateway ended the newer connection](bug-isolated-gateway-revives-old-login.md) (superseded)
@@ -316,6 +363,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [With f = 0, isolated replicas each got a raised timeout](bug-isolated-replicas-raise-client-timeout.md)
 - [Lagging replicas closed a client with a valid key](bug-lagging-replicas-close-valid-key.md)
 - [Large reads delayed acknowledgments on a slow downlink](bug-large-reads-delay-acknowledgments.md)
+- [`restore` refused the first slots of an archive that was added later](bug-late-archive-refuses-early-restore.md)
 - [An alert called a late leader a liar](bug-late-leader-reported-as-liar.md)
 - [A node that missed `accept-loss` halted the site when it started](bug-late-node-outdates-new-generation.md)
 - [A process that opened late superseded its successor](bug-late-opening-supersedes-successor.md) (superseded)
@@ -330,38 +378,65 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [The log dropped lines when its reader paused](bug-log-drops-lines.md)
 - [Login Accepted counted orders that were never delivered](bug-login-counts-undelivered-orders.md)
 - [Retried logins prolonged a long outage](bug-login-retries-prolong-outage.md)
+- [A logout cut the replay of a stream with messages](bug-logout-cuts-replay-with-messages.md)
 - [A logout during a replay from the replicas dropped all answers](bug-logout-during-replay-drops-answers.md)
 - [A logout dropped the answers of a replay that outlasted the session](bug-logout-in-outage-drops-replay.md)
 - [The backlog of a long outage takes over 5 s (open)](bug-long-outage-backlog-waits.md)
 - [The recovery from an outage grew with the outage's length](bug-long-outage-queues-stale-moves.md)
 - [`accept-loss` reported the latest generation's lost slots as shared](bug-loss-report-hides-latest-generation.md)
 - [A link cut during the TCP handshake revived an old login](bug-lost-handshake-repeats-orders.md) (superseded)
+- [A lost range hid archived orders and missing objects](bug-lost-range-hides-archived-orders.md)
 - [Replicas denied the surviving orders before a lost range](bug-lost-range-hides-earlier-reads.md)
 - [`set-retention` counted lost slots as remaining history](bug-lost-range-skips-force-guard.md)
 - [One lost slot hid all earlier orders](bug-lost-slot-hides-earlier-history.md)
+- [A standby that lost its disks after the seal stranded both sites](bug-lost-standby-strands-sealed-site.md)
 - [A lost SYN-ACK rejects the only login](bug-lost-syn-ack-rejects-newest-login.md) (superseded)
 - [A lying leader dated orders at the start of a past outage](bug-lying-leader-backdates-after-outage.md)
 - [Thousands of `AsyncClient`s in one process did not connect](bug-many-async-clients.md)
 - [With f = 0, the median of two memory clocks was their maximum](bug-median-of-two-sets-log-time.md)
 - [A term that one memory node entered alone split the replicas](bug-minority-node-splits-terms.md)
+- [One mirror's crash in a promotion signed its history away](bug-mirror-crash-in-promotion-loses-history.md)
+- [A mirror deleted the only copy of the history after `restore --from`](bug-mirror-follows-partial-restore.md)
+- [A mirror's gap hid slots that another mirror had](bug-mirror-gap-hides-slots.md)
+- [Removed and revoked mirrors kept their access](bug-mirror-keys-stay-accepted.md)
+- [A mirror served another cluster's archive](bug-mirror-serves-foreign-archive.md)
+- [A mirror that started during a backfill skipped most of the retained history](bug-mirror-starts-during-backfill.md)
+- [A mirror stopped silently at a large batch](bug-mirror-stops-at-large-batch.md)
 - [A rebooted node took its own new checkpoint for a rollback](bug-mirrored-checkpoint-taken-for-rollback.md)
+- [`accept-loss` used mirrors and archives only directly after the nodes' end](bug-mirrored-history-declared-lost.md)
 - [`set-retention` skipped its `--force` guard beside mirroring nodes](bug-mirroring-nodes-skip-force-guard.md)
 - [Mismatched checkpoint intervals deposed leaders](bug-mismatched-checkpoint-intervals.md)
 - [A client that missed its revocation never closed](bug-missed-revocation-hangs-member.md)
+- [`add-mirror --max-bytes 500` deleted a mirror's history](bug-mistyped-mirror-limit.md)
 - [Orders with mixed timeouts kept a backlog from draining](bug-mixed-timeouts-collapse-throughput.md)
 - [With f = 0, committed moves hid a waiting client](bug-moves-hide-waiting-client.md)
 - [With f = 0, passing clients made an isolated follower depose the leader](bug-new-clients-depose-majority-leader.md)
 - [The newest of three clients closed](bug-newest-client-yields-to-older.md) (superseded)
+- [Replicas without a memory majority counted as spares](bug-no-alert-for-replicas-cut-off-from-memory.md)
 - [A node that returned to its former host voted with the old store](bug-node-moved-back-votes-with-old-disk.md)
+- [`backup --offline` copied old directories while the nodes ran](bug-offline-backup-of-stale-copies.md)
 - [Offline commands took unsynced disks of 0.2.0 for intact](bug-offline-tools-trust-unsynced-release-disks.md)
 - [`verify --offline` hung on the directories of running nodes](bug-offline-verify-hangs.md)
+- [Reads of old slots wait for sweeps of the history (open)](bug-old-slot-reads-wait.md)
+- [One replica's metrics silenced the three archive alerts](bug-one-replica-silences-archive-alerts.md)
 - [With small quorums, one replica's clock revived an old login](bug-one-skewed-replica-repeats-orders.md) (superseded)
+- [The only process of a client is refused after a restart of all replicas (open)](bug-only-process-refused-as-superseded.md)
 - [The opening budget deposed correct leaders](bug-opening-budget-deposes-correct-leaders.md)
+- [An order from during a suspension committed after the resumption](bug-order-from-before-resumption-commits.md)
 - [One `read_order_history` replayed the history several times](bug-order-history-replays-quadratically.md)
 - [The order port spliced a member's messages after a restore](bug-order-port-splices-messages.md)
+- [A Logout Request in an outage dropped no order](bug-orders-commit-after-logout-in-outage.md)
+- [An older copy of `operator-log` readmitted a revoked key in silence](bug-outdated-operator-log.md)
 - [A paused gateway closed members as silent](bug-pause-triggers-heartbeat-timeouts.md)
 - [A long replay of answers waited for a paused index](bug-paused-index-hangs-answers-replay.md)
 - [A client in a paused virtual machine supersedes its successor](bug-paused-machine-supersedes-successor.md) (superseded)
+- [A paused former process took its successor's session, or repeated its order](bug-paused-process-takes-successor-session.md)
+- [A promotion or a restore dropped the archive's hold](bug-promotion-drops-archive-hold.md)
+- [An unplanned promotion dropped orders that surviving memory nodes stored](bug-promotion-drops-survivors-orders.md)
+- [A member that leaves around a planned promotion gets no close with its cause](bug-promotion-hides-disconnect.md)
+- [R3: a promotion sealed the old site although its copy had not caught up](bug-promotion-seals-despite-growing-backlog.md)
+- [R2: a promotion sealed the healthy site after the standby had lost its mirrors](bug-promotion-seals-site-without-mirror-quorum.md)
+- [An unplanned promotion did not read old memory nodes that missed one status query](bug-promotion-skips-slow-survivors.md)
 - [A proxy acknowledged the probe of an abandoned login](bug-proxy-acknowledges-login-probe.md) (superseded)
 - [A `CancelledError` in `on_outcome` delayed the later outcomes](bug-python-cancelled-callback-delays-outcomes.md)
 - [Python's `close_session` returned `True` with an unknown order](bug-python-close-hides-unknown-order.md)
@@ -370,41 +445,59 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [Python's default timeout ignored the wait behind other calls](bug-python-default-timeout-ignores-backlog.md)
 - [A Python consumer got `HISTORY_CHANGED` after a shared session event](bug-python-events-stop-at-unbuffered-slot.md)
 - [A Python consumer of events stopped in shared history](bug-python-events-stop-in-shared-history.md)
+- [An order from a Python `atexit` handler was accepted and never sent](bug-python-exit-handler-drops-order.md)
+- [A Python program did not exit while a daemon thread waited in `flush`](bug-python-exit-hangs-beside-daemon-thread.md)
 - [Python's `flush` returned `True` with an unknown order](bug-python-flush-hides-unknown-order.md)
 - [An asyncio history omitted orders under back-pressure](bug-python-history-omits-waiting-orders.md)
 - [The note of an interrupted `commit_all` omitted one order](bug-python-interrupt-note-undercounts.md)
+- [In Python, a negative recipient stopped the engine](bug-python-invalid-recipient-stops-engine.md)
+- [A Python timeout gave a numbered order's number to the next order](bug-python-numbered-timeout-shifts-numbers.md)
 - [Python sent an order long after its timeout](bug-python-order-outlives-timeout.md)
+- [A blocking Python client raised `RuntimeError` in a signal handler](bug-python-signal-handler-call-raises.md)
 - [An interrupt at the end of Python's `submit` hid the order's number](bug-python-submit-hides-order-number.md)
 - [Python's blocking `submit` accepted orders and never sent them](bug-python-submit-never-sends.md)
 - [An order from `on_outcome` overtook an earlier `submit`](bug-python-submit-overtaken-by-callback.md)
+- [Python's `submit` raised the session's close before the outcomes](bug-python-submit-reports-close-before-outcomes.md)
 - [An asyncio subscriber dropped shared slots at a restore](bug-python-subscriber-drops-shared-slots.md)
 - [An unused `iterate_orders` made `iterate_events` omit session events](bug-python-unused-iterator-omits-events.md)
+- [A Python client stopped sending 10 s after the main thread had returned](bug-python-worker-thread-drops-orders.md)
 - [A Python subscriber yielded slots that it knew to be abandoned](bug-python-yields-abandoned-slots.md)
 - [An older login won while the newest was queued](bug-queued-old-login-beats-newest.md)
 - [`restore/accept_loss_hides_read_error` failed once on a loaded machine](bug-read-error-test-races-with-its-set-up.md)
 - [A read revisited replicas that had failed it](bug-read-revisits-failed-replicas.md)
 - [Readers kept a trader from opening its session](bug-readers-block-trader-opening.md)
-- [Reads of old slots wait for sweeps of the history (open)](bug-old-slot-reads-wait.md)
-- [An opening waited 5.7 s behind three censoring leaders (open)](bug-three-censoring-leaders-delay-opening.md)
 - [Reads at peak wait for replays after a fault](bug-reads-fall-behind-the-cache.md)
 - [Four old reads delayed the read of a new order](bug-recent-read-waits-for-few-old-reads.md)
 - [The read of the newest slot waited for its client's old reads](bug-recent-read-waits-for-old-reads.md)
 - [Refused orders counted as pending](bug-refused-orders-cause-back-pressure.md)
+- [A login that the index cannot serve ends the account's live connection](bug-rejected-login-ends-live-connection.md)
 - [New keys for three memory nodes halted trading](bug-rekeyed-majority-never-votes.md)
 - [A subscriber of 0.2.0 misread the new log](bug-release-subscriber-diverges.md)
+- [A released hold stayed](bug-released-archive-hold-stays.md)
+- [`remove-standby` erased the site that traded](bug-remove-standby-erases-promoted-site.md)
+- [A login that SIGHUP removed committed its whole backlog](bug-removed-login-commits-backlog.md)
 - [A removed login kept its session while its member read slowly](bug-removed-login-keeps-session.md)
+- [A removed standby's mirror disabled the fence](bug-removed-standby-disables-fence.md)
 - [Renewals slowed a replica's restart](bug-renewals-slow-replica-restart.md)
+- [A repeated `promote` reinstated the old rule, or dropped the rule](bug-repeated-promotion-changes-retention.md)
+- [After a repeated promotion, no consumer could start by slot](bug-repeated-promotion-rejects-positions.md)
 - [A replaced connection got the answers of its successor](bug-replaced-connection-gets-foreign-answers.md)
 - [A replaced connection got its successor's answers after a replay](bug-replaced-replay-gets-foreign-answers.md)
 - [`replace-memory-node` locked out the only whole history](bug-replacement-locks-out-last-copy.md)
 - [A trading cluster reported an outage after `replace-replica`](bug-replacement-reports-false-outage.md)
+- [A replay after a key replacement closed the member as revoked](bug-replay-after-key-replacement-fails.md)
 - [A replay waits without a timeout for unavailable history (refuted within the fault model)](bug-replay-waits-for-unavailable-history.md)
 - [Orders committed after their connection was reset](bug-reset-connection-commits-orders.md)
+- [A planned restart on a full index disk rejected logins with messages](bug-restart-on-full-index-disk.md)
 - [Restarted full disks ignored an age rule](bug-restarted-full-disks-ignore-age-rule.md)
 - [A test restore made the production disks old](bug-restore-drill-invalidates-marks.md)
 - [A restore drill committed its order in production](bug-restore-drill-writes-to-production.md)
+- [`restore` filled the mount point of an unmounted volume](bug-restore-ignores-unmounted-volume.md)
+- [`accept-loss` kept another history than `restore` had printed](bug-restore-misses-target.md)
 - [A running subscriber lost session events at a restore](bug-restore-skips-session-events.md)
 - [Restore tests passed when the command crashed or hung](bug-restore-tests-cannot-fail.md)
+- [`restore` verified no signature](bug-restore-verifies-no-signature.md)
+- [Restored nodes admitted revoked and replaced keys](bug-restored-nodes-accept-revoked-key.md)
 - [Resumptions were slow again after a rolling restart](bug-resumption-slow-after-rolling-restart.md)
 - [Quiet clients resumed slowly beside large orders](bug-resumption-slow-beside-large-orders.md)
 - [`set-retention` treated an abandoned history as the current one](bug-retention-reaches-abandoned-history.md)
@@ -413,20 +506,27 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A reverted `runtime_directory` halted the site](bug-reverted-runtime-directory-halts-site.md)
 - [A delayed login with an open socket repeated its orders](bug-revived-login-repeats-orders.md) (superseded)
 - [Revoked accounts made a gateway unhealthy](bug-revoked-accounts-fail-health.md)
+- [A client that is disconnected during its revocation never learns an order's outcome (open)](bug-revoked-client-order-stays-unknown.md)
 - [A revoked member was told that the cluster is unavailable](bug-revoked-login-rejected-as-outage.md)
 - [A long round trip protected a leader that delays orders](bug-round-trip-protects-slow-leader.md)
 - [Running replicas made the survivors discard their logs](bug-running-replicas-trim-survivors.md)
+- [An error inside a reply with status 200 stopped archiving for good](bug-s3-error-in-success-reply.md)
+- [One silent DNS server of two made an S3 archive unreachable](bug-s3-silent-name-server.md)
 - [Replica clocks over 33 s behind revived an old login](bug-saturated-offset-repeats-orders.md) (superseded)
 - [One sealed node made `accept-loss` end an intact generation](bug-sealed-minority-starts-generation.md)
 - [A returning node deleted abandoned orders under a rule from a sealed peer](bug-sealed-peer-passes-retention.md)
 - [One failing search domain blocked every new link](bug-search-domain-blocks-dialing.md)
+- [Mirrors and subscribers continued in a second generation 0](bug-second-generation-zero.md)
+- [A second `promote` sealed the site that the first had promoted](bug-second-promotion-seals-promoted-site.md)
 - [A second restore spliced the feed of a consumer without a session name](bug-second-restore-splices-feed.md)
 - [With f = 0, separated replicas depose each other](bug-separated-replicas-depose-each-other.md)
 - [Nodes that were restored one at a time discarded the backup](bug-sequential-restore-discards-backup.md)
 - [`set-durability memory` could not be undone before the restart](bug-set-durability-cannot-be-undone.md)
+- [A change of the durability cut off every mirror](bug-set-durability-cuts-off-mirrors.md)
 - [Repeated queries collapsed a shared downlink](bug-shared-downlink-collapse.md)
 - [Short order timeouts turned one stall into lasting refusals](bug-short-timeouts-collapse-many-clients.md)
 - [One unanswered host name delayed `status` by 14 s](bug-silent-name-delays-status.md)
+- [`accept-loss` and `promote` took a silent mirror or an unreadable archive for an empty one](bug-silent-source-counts-as-empty.md)
 - [A client spent its raised timeout when its ingress and its standby were both silent](bug-silent-standby-holds-raised-timeout.md)
 - [A gateway with a wrong clock yields to a login's own opening](bug-skewed-gateway-yields-to-own-opening.md) (superseded)
 - [Skewed clocks reversed the order of two processes](bug-skewed-late-opening-supersedes-successor.md) (superseded)
@@ -435,6 +535,8 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [Replica clocks that were behind revived an old login](bug-skewed-replicas-revive-old-login.md) (superseded)
 - [Any client could read which client held each slot](bug-slot-read-names-other-clients.md)
 - [A client with a slow callback superseded its successor](bug-slow-callback-supersedes-successor.md) (superseded)
+- [A follower that was paused for 50 ms blamed the leader](bug-slow-commit-log-blames-leader.md)
+- [Slow disks stopped all orders, and expired every live lease](bug-slow-commits-expire-live-leases.md)
 - [With f = 0, one slow clock of two memory nodes stops the log's time (a limit)](bug-slow-memory-clock-stops-log-time.md)
 - [A slow network deposed a correct leader late (partly open)](bug-slow-network-deposes-a-leader-late.md)
 - [One slow memory node held its readers](bug-slow-node-holds-readers.md)
@@ -444,22 +546,32 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A deposed leader committed an old order when it next led](bug-stale-bundle-commits-later.md)
 - [Old copies of data directories passed as an intact majority](bug-stale-copies-pass-as-majority.md)
 - [Another site directory could re-key a third memory node](bug-stale-directory-rekeys-majority.md)
+- [A stale login whose close was lost ended the newer connection](bug-stale-login-ends-newer-connection.md)
 - [A stale node disabled the `--force` guard of `set-retention`](bug-stale-node-skips-force-guard.md)
+- [A crashed gateway discarded the index copy that the operator moved in](bug-stale-wal-destroys-index-copy.md)
 - [An engine without the stream kept the publisher's role](bug-stalled-engine-keeps-publisher-role.md)
 - [A stalled index kept the connection of an ended session open](bug-stalled-index-keeps-ended-connection.md)
 - [A member traded without its fills while the index stalled](bug-stalled-index-withholds-answers.md)
 - [A stalled index withheld the fills of a feed login](bug-stalled-index-withholds-feed-fills.md)
 - [An earlier login superseded one on a standby connection](bug-standby-connection-repeats-orders.md) (superseded)
+- [A standby engine hung in its takeover after the replicas had moved](bug-standby-engine-cannot-take-over-after-replica-moves.md)
+- [A standby's replicas voted in the alerts of the active site](bug-standby-replicas-vote-in-alerts.md)
 - [`status` counted links to a full node](bug-status-counts-links-to-full-node.md)
+- [With three empty disks, `status` named no cause and no command](bug-status-hides-empty-disks.md)
+- [`status` did not show a halt](bug-status-hides-halt.md)
+- [`status` could not reach a server of the next release](bug-status-misses-next-release.md)
 - [`status` tolerated failures that together stop trading](bug-status-overcounts-combined-failures.md)
 - [`status` tolerated two replica failures that halted trading](bug-status-overcounts-partial-partition.md)
 - [`status` showed locked-out memory nodes as healthy](bug-status-shows-replaced-node-healthy.md)
 - [`status --watch` showed replaced nodes as down](bug-status-watch-misses-replacement.md)
+- [With a second mirror, an outage of the archive's store ended its subscribers](bug-store-outage-ends-subscriber.md)
 - [A member that kept sending orders is never accepted (open)](bug-streaming-member-never-accepted.md) (superseded)
 - [`submit` committed junk for input that is not text](bug-submit-commits-junk.md)
 - [`submit` lost acknowledgments on a non-blocking pipe](bug-submit-fails-on-nonblocking-output.md)
 - [A `submit` that started on full disks did not name them](bug-submit-hides-full-disks.md)
+- [`submit` delivered a file with CR line ends as one order](bug-submit-joins-cr-lines.md)
 - [A command aborted when its error met a full non-blocking pipe](bug-submit-loses-error-on-nonblocking-output.md)
+- [The rerun of a large numbered `submit` timed out on a healthy cluster](bug-submit-rerun-times-out-without-outage.md)
 - [`submit` blamed the cluster for a slow reader of its output](bug-submit-times-out-on-slow-output.md)
 - [`submit` timed out behind a stalled terminal](bug-submit-times-out-on-slow-terminal.md)
 - [`submit` timed out on a large input without an outage](bug-submit-times-out-without-outage.md)
@@ -467,6 +579,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A superseded client opened another session](bug-superseded-client-reopens-session.md)
 - [Restored nodes gave up kept history while the survivor was down](bug-survivor-restart-hides-kept-history.md)
 - [A client on a suspended host superseded its successor](bug-suspended-client-supersedes-successor.md) (superseded)
+- [A suspension during a replay from the replicas dropped the answers](bug-suspension-during-replay-drops-answers.md)
 - [With SYN cookies and no TCP timestamps, a member cannot log in again (open)](bug-syn-cookie-blocks-new-login.md) (superseded)
 - [A link cut in a handshake with a SYN cookie revived an old login](bug-syn-cookie-repeats-orders.md) (superseded)
 - [T1: a test repeated `verify` until it passed](bug-t1-verify-test-repeated.md)
@@ -476,20 +589,30 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [T5: the mutant `timeout_grows_in_outage` survived](bug-t5-surviving-timeout-mutant.md)
 - [T6: `fenceline-bench --cluster` did not judge P5, and no test ran `outage_at_peak`](bug-t6-bench-ignores-availability.md)
 - [`tail` printed a spliced line to a non-blocking pipe](bug-tail-fails-on-nonblocking-output.md)
+- [`tail --print-positions` ended without a position](bug-tail-omits-final-position.md)
 - [The term requests of stopped replicas still counted](bug-term-requests-of-stopped-replicas.md)
 - [A third leader that skipped memory nodes starved a subscriber](bug-third-leader-starves-subscriber.md)
+- [An opening waited 5.7 s behind three censoring leaders (open)](bug-three-censoring-leaders-delay-opening.md)
 - [A login that timed out on full disks ended the live connection](bug-timed-out-login-ends-live-session.md)
+- [`status` said NOT COMMITTING while orders were acknowledged](bug-trading-through-one-ingress-reports-outage.md)
+- [With a standing vote, `transfer-leadership` elected another replica](bug-transfer-reaches-wrong-replica.md)
 - [The order of a twice superseded client stayed unknown](bug-twice-superseded-order-stays-unknown.md)
 - [Without a current index, a delayed login ended a newer connection](bug-unindexed-delayed-login-supersedes-newer.md) (superseded)
 - [Survivors that were still mirroring lost the orders that they had stored](bug-unmirrored-survivors-lose-orders.md) (superseded)
+- [A client without a session committed stale orders after a halt](bug-unopened-client-outlasts-halt.md)
+- [`accept-loss` counted a stored order as part of a lost range](bug-unproven-order-in-lost-range.md)
 - [A login for a deleted message ended the live connection](bug-unstored-replay-ends-live-connection.md)
 - [Damage that `verify` found in the untrimmed log waited for the scrubber](bug-untrimmed-damage-not-repaired.md)
-- [A client without a session committed stale orders after a halt](bug-unopened-client-outlasts-halt.md)
 - [Large answers that an unverified link dropped were not sent again for 10 s](bug-unverified-link-drops-large-answers.md)
 - [The upgrade takes current stores for old ones](bug-upgrade-rejects-rekeyed-stores.md)
 - [A7 remained for data directories of 0.2.0](bug-upgrade-with-disk-durability-loses-orders.md) (superseded)
+- [A standby whose mirrors had `--upstream` fenced nothing](bug-upstream-standby-unfenced.md)
 - [`verify` passed a node without the history before a lost range](bug-verify-misses-history-before-range.md)
+- [`verify` passed a running node with a damaged record](bug-verify-passes-damaged-record.md)
+- [`verify --archive` rejected intact backups and repaired archives](bug-verify-rejects-intact-archives.md)
 - [`verify --offline` failed intact directories of 0.2.0](bug-verify-rejects-intact-release-disks.md)
+- [`verify --archive` passed damaged and deleted objects](bug-verify-skips-objects.md)
 - [`vote-from-disk` resumed trading but failed beside a mirroring node](bug-vote-from-disk-fails-beside-mirroring-node.md)
 - [`vote-from-disk` left a node waiting, and reported a loss of data](bug-vote-from-disk-leaves-store-unconfirmed.md)
+- [A planned promotion signed what the standby's mirrors lacked as lost](bug-way-back-loses-retained-history-in-promotion.md)
 - [Wrong passwords locked out the right one](bug-wrong-passwords-lock-out-member.md)

@@ -4,10 +4,9 @@
 // only while its link has nearly none queued, so a slow one costs kMaxBurstBytes and delays no
 // other.
 // Limits: kMaxConsumerCount links for each role, so that no subscriber locks out the operator or a
-// server. A subscriber's link counts from its first request; one that only watches for a promotion
-// sends none. Above kMaxTotalBacklogBytes, checkpoints wait and links that have stopped reading are
-// closed.
-// Thread: the mirror's.
+// server. A subscriber's link counts only while it reads, and not while it asks for the status or
+// only watches. Above kMaxTotalBacklogBytes, checkpoints wait and links that have stopped reading
+// are closed. Thread: the mirror's.
 #pragma once
 
 #include <map>

@@ -28,7 +28,7 @@ enum class VotingState : uint8_t {
 // A replica counts as active, and a node as committing, for this long after a write.
 inline constexpr Duration kActivityWindow = std::chrono::seconds(2);
 
-// For monitoring only: no decision of the protocol depends on it.
+// No vote depends on it. Monitoring reads it, and so does a mirror before it removes history.
 struct PublishedHealth {
   // The node votes, holds the whole retained history, and has no storage::DiskFault.
   bool is_healthy = false;

@@ -171,11 +171,12 @@ TEST_F(IngressTest, BoundedNumberOfRenewalsOvertakesTheOrdersOfTheirClient) {
   const Bytes orders = make_run(alice, 20);
   submit_entries(1, orders);
   const session::TimedRenewal renewal = make_timed_renewal(lease_key, 1s);
-  std::vector<Bytes> expected_entries(kMaxLinksPerClient + 1, encode_renewal_entry(renewal));
-  for (size_t index = 0; index < expected_entries.size(); ++index) {
+  for (size_t index = 0; index <= kMaxLinksPerClient; ++index) {
     receive_message(session::RenewalSubmission{renewal});
   }
-  expected_entries.insert(expected_entries.end() - 1, orders);
+  // Those within the limit replace each other.
+  const std::vector<Bytes> expected_entries{encode_renewal_entry(renewal), orders,
+                                            encode_renewal_entry(renewal)};
   EXPECT_EQ(take_bundled_entries(), join_bytes(expected_entries));
 }
 
