@@ -29,3 +29,6 @@ Mirrors with empty disks can be fenced, so this never strands a site.
 
 `PromotionStepFault` lists the frames of a promotion that change a server. Before each, an old node, a standby node or a mirror loses power or its links, and the command is
 killed or continues. The operator repeats it with the fault in place and after it has healed. The result must be lossless, and keep every promise.
+
+It found one case that needs the operator. At a standby of three memory nodes, two had entered, and one of them lost power before the third got the command. The third rejoined
+without a vote, so the site waited as after any power cut that leaves three nodes. `vote-from-disk` ends that wait, and the test runs it in exactly that state.

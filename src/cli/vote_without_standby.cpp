@@ -1,8 +1,10 @@
 #include "cli/vote_without_standby.h"
 
 #include "base/error.h"
+#include "cli/output.h"
 #include "cli/promotion_evidence.h"
 #include "cli/write_text.h"
+#include "history/operator_log.h"
 
 namespace fenceline::cli {
 
@@ -22,7 +24,19 @@ Result<> vote_without_standby(const OperatorClient& client,
         "`fenceline admin remove-standby` first\n",
         client.get_config().standby->site);
   }
-  return client.command_memory_majority({memory::VoteWithoutStandby{should_forget}});
+  FENCELINE_RETURN_IF_ERROR(
+      client.command_memory_majority({memory::VoteWithoutStandby{should_forget}}));
+  // A node that is sealed for the promotion refuses, so a majority has just shown that it is not.
+  const Result<std::set<uint64_t>> withdrawn =
+      history::withdraw_promotions(client.get_directory(), client.get_config(), client.get_key());
+  FENCELINE_RETURN_IF_ERROR(withdrawn);
+  for (const uint64_t number : *withdrawn) {
+    write_output(
+        fmt::format("History generation {}, which an interrupted `promote` has signed, is "
+                    "withdrawn. Update the other copies of operator-log.\n",
+                    number));
+  }
+  return {};
 }
 
 }  // namespace fenceline::cli

@@ -7,6 +7,7 @@
 namespace fenceline::cli {
 
 // Fails without a change if the cluster directory or a reachable node shows a promotion.
+// Otherwise it withdraws the generations that interrupted promotions have signed.
 [[nodiscard]] Result<> vote_without_standby(const OperatorClient& client,
                                             const memory::VoteWithoutStandby& command);
 

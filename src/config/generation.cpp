@@ -65,7 +65,12 @@ Result<uint64_t> choose_generation_number(const ClusterConfig& config,
   const uint64_t number = std::max(highest_known_number + 1,
                                    config.get_membership_number() * kGenerationsPerMembership +
                                        std::max<int64_t>(unix_seconds, kMinGenerationNumber));
-  FENCELINE_RETURN_IF_ERROR(validate_number(config, highest_known_number));
+  if (const Result<> known = validate_number(config, highest_known_number); !known) {
+    return make_error(known.error().code,
+                      "{}. If that promotion was abandoned before it started, run `fenceline admin "
+                      "vote-without-standby` first",
+                      known.error().message);
+  }
   return validate_number(config, number).map([&] { return number; });
 }
 

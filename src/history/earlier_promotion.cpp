@@ -13,7 +13,8 @@ uint64_t get_number(const Result<NodeSource>& node) {
 // Sends EnterGeneration again, which has reached too few nodes for any to vote. `entered` is the
 // index of one of them. Returns false, and changes nothing, unless a majority has entered or holds
 // the interrupted command's copy.
-Result<bool> repeat_entry(SiteNodes& nodes, size_t entered, size_t majority) {
+Result<bool> repeat_entry(const config::ClusterConfig& site, SiteNodes& nodes, size_t entered) {
+  const size_t majority = site.get_quorums().memory_majority;
   NodeReader& reader = nodes.get_reader(entered);
   const config::SignedGeneration generation = reader.get_generation_report().generation.current;
   const uint64_t number = generation.statement.number;
@@ -53,8 +54,8 @@ Result<bool> repeat_entry(SiteNodes& nodes, size_t entered, size_t majority) {
   }
   FENCELINE_RETURN_IF_ERROR(copier.flush_batches());
   return nodes
-      .command_majority(
-          {memory::EnterGeneration{generation, start->certified.checkpoint, start->state}})
+      .command_majority({memory::EnterGeneration{generation, start->certified.checkpoint,
+                                                 start->state, memory::list_site_mirrors(site)}})
       .map([] { return true; });
 }
 
@@ -80,9 +81,11 @@ Result<std::optional<config::Generation>> complete_earlier_promotion(
   if (has_voted || entered_count >= majority || is_sealed(**latest)) {
     return generation;
   }
-  std::ignore = log;
+  // The old site may have traded since a withdrawal.
   const Result<bool> has_entered =
-      repeat_entry(nodes, latest - nodes.get_nodes().begin(), majority);
+      log.withdrawn_generations.contains(generation.number)
+          ? false
+          : repeat_entry(site, nodes, latest - nodes.get_nodes().begin());
   FENCELINE_RETURN_IF_ERROR(has_entered);
   if (*has_entered) {
     return generation;

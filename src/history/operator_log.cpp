@@ -40,6 +40,12 @@ std::optional<FormatLevel> parse_format(const std::filesystem::path& path) {
   return std::nullopt;
 }
 
+// The generation that `change` starts, or 0.
+uint64_t get_started_generation(const config::SignedRegistryChange& change) {
+  const auto* start = std::get_if<config::StartGeneration>(&change.statement.action);
+  return start == nullptr ? 0 : start->number;
+}
+
 }  // namespace
 
 void OperatorLog::add_record(const OperatorRecord& record) {
@@ -60,6 +66,9 @@ void OperatorLog::add_record(const OperatorRecord& record) {
                  [&](const SignedLogBaseline& baseline) {
                    has_baseline = true;
                    baseline_number = std::max(baseline_number, baseline.statement.registry_number);
+                 },
+                 [&](const SignedPromotionWithdrawal& withdrawal) {
+                   withdrawn_generations.insert(withdrawal.statement.generation);
                  },
                  [&](const SignedRetentionChange& change) {
                    retention_number = std::max(retention_number, change.statement.number);
@@ -99,6 +108,14 @@ Result<OperatorLog> load_operator_log(const std::filesystem::path& cluster_direc
     }
     log.add_record(*record);
   }
+  for (const uint64_t number : log.withdrawn_generations) {
+    log.generations.erase(number);
+    log.generation_signatures.erase(number);
+    log.reports.erase(number);
+    std::erase_if(log.changes, [&](const auto& entry) {
+      return get_started_generation(entry.second) == number;
+    });
+  }
   return log;
 }
 
@@ -112,6 +129,9 @@ Result<> save_operator_record(const std::filesystem::path& cluster_directory,
         return fmt::format("generation-{}", generation.statement.number);
       },
       [](const SignedLogBaseline& /*baseline*/) { return std::string("baseline"); },
+      [](const SignedPromotionWithdrawal& withdrawal) {
+        return fmt::format("withdrawal-{}", withdrawal.statement.generation);
+      },
       [](const SignedRetentionChange& change) {
         return fmt::format("retention-{}", change.statement.number);
       },
@@ -142,6 +162,25 @@ Result<> save_operator_record(const std::filesystem::path& cluster_directory,
     }
   }
   return {};
+}
+
+Result<std::set<uint64_t>> withdraw_promotions(const std::filesystem::path& cluster_directory,
+                                               const config::ClusterConfig& config,
+                                               const crypto::PrivateKey& operator_key) {
+  const Result<OperatorLog> log = load_operator_log(cluster_directory, config);
+  FENCELINE_RETURN_IF_ERROR(log);
+  std::set<uint64_t> numbers;
+  // A command saves the start change before the generation.
+  for (const auto& [change_number, change] : log->changes) {
+    const uint64_t number = get_started_generation(change);
+    if (!config.has_membership(config::get_generation_membership(number))) {
+      FENCELINE_RETURN_IF_ERROR(save_operator_record(
+          cluster_directory,
+          config::sign_statement(PromotionWithdrawal{number}, config.id, operator_key)));
+      numbers.insert(number);
+    }
+  }
+  return numbers;
 }
 
 Result<> save_log_baseline(const std::filesystem::path& cluster_directory,

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "config/generation.h"
 #include "history/loss_report.h"
@@ -34,9 +35,20 @@ struct LogBaseline {
 
 using SignedLogBaseline = config::OperatorSigned<LogBaseline>;
 
+// The operator has stated that a promotion's generation never started, and that the old site
+// continues.
+struct PromotionWithdrawal {
+  static constexpr FormatLevel kFirstFormat = 8;
+  static constexpr std::string_view kDomain = "fenceline promotion withdrawal v1";
+  uint64_t generation = 0;
+  FENCELINE_FIELDS(generation)
+};
+
+using SignedPromotionWithdrawal = config::OperatorSigned<PromotionWithdrawal>;
+
 using OperatorRecord = std::variant<config::SignedRegistryChange, config::SignedGeneration,
                                     migration::SignedLossReportVersion1, SignedRetentionChange,
-                                    SignedLossReport, SignedLogBaseline>;
+                                    SignedLossReport, SignedLogBaseline, SignedPromotionWithdrawal>;
 
 struct OperatorLog {
   // Each by number.
@@ -49,6 +61,8 @@ struct OperatorLog {
   bool has_baseline = false;
   // The highest LogBaseline::registry_number.
   uint64_t baseline_number = 0;
+  // load_operator_log omits these generations, their reports and their start changes.
+  std::set<uint64_t> withdrawn_generations;
 
   // The last registry change that the log accounts for, or 0.
   [[nodiscard]] uint64_t get_registry_number() const {
@@ -62,6 +76,11 @@ struct OperatorLog {
                                                     const config::ClusterConfig& config);
 [[nodiscard]] Result<> save_operator_record(const std::filesystem::path& cluster_directory,
                                             const OperatorRecord& record);
+// Saves a PromotionWithdrawal for each generation that the log holds of a later membership than
+// that of `config`. Returns their numbers.
+[[nodiscard]] Result<std::set<uint64_t>> withdraw_promotions(
+    const std::filesystem::path& cluster_directory, const config::ClusterConfig& config,
+    const crypto::PrivateKey& operator_key);
 // Saves a LogBaseline.
 [[nodiscard]] Result<> save_log_baseline(const std::filesystem::path& cluster_directory,
                                          const config::ClusterConfig& config,

@@ -42,10 +42,12 @@ class Promotion final : private BatchSource {
     FENCELINE_RETURN_IF_ERROR(
         options_.planner.can_use_incomplete_log ? Result<>() : check_log_baseline(options_.log));
     FENCELINE_RETURN_IF_ERROR(open_mirrors());
+    const std::set<uint64_t>& withdrawn = options_.log.withdrawn_generations;
     const Result<uint64_t> number = config::choose_generation_number(
         site_,
-        std::max(find_highest_number(options_.log, nodes_.get_nodes()),
-                 find_highest_number(options_.log, old_nodes_.get_nodes())),
+        std::max({withdrawn.empty() ? 0 : *withdrawn.rbegin(),
+                  find_highest_number(options_.log, nodes_.get_nodes()),
+                  find_highest_number(options_.log, old_nodes_.get_nodes())}),
         options_.now);
     FENCELINE_RETURN_IF_ERROR(number);
     number_ = *number;
@@ -425,8 +427,9 @@ class Promotion final : private BatchSource {
       FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({config::ActivateFormat{plan.format}}));
     }
     FENCELINE_RETURN_IF_ERROR(save_plan(plan, site_, options_.operator_key, options_.save_record));
-    FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({memory::EnterGeneration{
-        plan.generation, plan.start.certified.checkpoint, plan.start.state}}));
+    FENCELINE_RETURN_IF_ERROR(nodes_.command_majority(
+        {memory::EnterGeneration{plan.generation, plan.start.certified.checkpoint, plan.start.state,
+                                 memory::list_site_mirrors(site_)}}));
     return plan.generation.statement;
   }
 

@@ -33,6 +33,8 @@ struct NodeContext {
   // See StandbyGate. The second is true while the node knows of a standby and lacks the first.
   bool has_site_permission = false;
   bool is_awaiting_standby = false;
+  // Those of the cluster file, until a promotion names the current ones.
+  std::vector<StandbyMirror> site_mirrors = list_site_mirrors(config);
 
   // Whether readers other than the operator see the node as waiting, whatever its control state.
   [[nodiscard]] bool is_withheld() const { return is_store_unconfirmed || is_awaiting_standby; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
 #include "base/overloaded.h"
 
 namespace fenceline::memory {
@@ -11,6 +13,8 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kMaxReplyTimeout = std::chrono::seconds(4);
 // Copying again at once would fill the disk with records that nothing refers to.
 constexpr Duration kMismatchDelay = std::chrono::seconds(10);
+constexpr Duration kFirstStallReportDelay = std::chrono::seconds(5);
+constexpr Duration kStallReportInterval = std::chrono::minutes(1);
 constexpr uint64_t kRequestBytes = 4 * kMiB;
 
 // Empty unless the index has a copy of the checkpoint at `batch_count`.
@@ -169,6 +173,7 @@ void Backfill::end_task(Duration delay) {
   deadline_ += delay;
   if (delay == Duration::zero()) {
     reply_timeout_ = kReplyTimeout;
+    stall_report_time_.reset();
   }
 }
 
@@ -373,7 +378,25 @@ void Backfill::fail_request(std::optional<ReadStatus> status) {
   task_->absence_count += status == ReadStatus::kOutOfRetention ? 1 : 0;
   if (++task_->failure_count + 1 >=
       context_.config.get_memory_node_count() + mirrors_.get_count()) {
+    report_stall();
     abandon_task(*task_);
+  }
+}
+
+void Backfill::report_stall() {
+  const TimePoint now = context_.host.get_time();
+  stall_report_time_ = stall_report_time_.value_or(now + kFirstStallReportDelay);
+  if (now < *stall_report_time_) {
+    return;
+  }
+  stall_report_time_ = now + kStallReportInterval;
+  if (const std::vector<std::string> mirrors = mirrors_.list_unreachable_mirrors();
+      !mirrors.empty()) {
+    context_.host.write_log(
+        wire::LogLevel::kWarning,
+        fmt::format("waiting for history that no reachable server supplies; start {}, or restart "
+                    "this node with the current cluster.toml if a mirror has moved",
+                    fmt::join(mirrors, ", ")));
   }
 }
 

@@ -99,6 +99,8 @@ class Backfill {
   // `status` is the peer's answer, or nullopt if it gave none.
   void fail_request(std::optional<ReadStatus> status);
   void abandon_task(Task& task);
+  // Names the unreachable mirrors, once no source has supplied anything for a while.
+  void report_stall();
   void abandon_repair(const Task& task, uint64_t batch_count);
   [[nodiscard]] bool is_refused_by_majority(const Task& task) const;
   void select_next_source();
@@ -126,6 +128,9 @@ class Backfill {
   // Gaps and checkpoints from here on were tried in this sweep, so one that no peer can supply does
   // not block the older ones.
   uint64_t sweep_batch_ = UINT64_MAX;
+
+  // When report_stall next writes to the log. It is absent unless the last task was abandoned.
+  std::optional<TimePoint> stall_report_time_;
 
   uint64_t copied_bytes_ = 0;
   uint64_t repair_count_ = 0;

@@ -1,33 +1,26 @@
 #include "memory/history/mirror_links.h"
 
+#include <fmt/core.h>
+
 namespace fenceline::memory {
 
-MirrorLinks::MirrorLinks(NodeContext& context) : context_(context) {
-  for (const auto& [id, mirror] : context.config.mirrors) {
-    if (!mirror.site.empty() && mirror.site == context.config.site) {
-      mirrors_.push_back({id});
-    }
-  }
-  // The nodes start at different mirrors.
-  if (!mirrors_.empty()) {
-    const auto offset = static_cast<ptrdiff_t>(context.id.value % mirrors_.size());
-    std::rotate(mirrors_.begin(), mirrors_.begin() + offset, mirrors_.end());
-  }
-}
-
 void MirrorLinks::connect_mirrors() {
-  if (std::exchange(has_dialed_, true)) {
+  if (std::exchange(has_dialed_, true) || context_.site_mirrors.empty()) {
     return;
   }
-  for (const Mirror& mirror : mirrors_) {
-    const config::NodeConfig& node = context_.config.mirrors.at(mirror.id).node;
-    context_.host.connect(to_principal(mirror.id), node.get_address(), node.key);
+  for (const StandbyMirror& mirror : context_.site_mirrors) {
+    mirrors_.push_back({.id = mirror.id, .address = mirror.address});
+    context_.host.connect(to_principal(mirror.id), mirror.address, mirror.key);
   }
+  // The nodes start at different mirrors.
+  const auto offset = static_cast<ptrdiff_t>(context_.id.value % mirrors_.size());
+  std::rotate(mirrors_.begin(), mirrors_.begin() + offset, mirrors_.end());
 }
 
 void MirrorLinks::add_link(wire::LinkId link, MirrorId id) {
   if (const auto mirror = std::ranges::find(mirrors_, id, &Mirror::id); mirror != mirrors_.end()) {
-    *mirror = {id, link};
+    mirror->link = link;
+    mirror->summary.reset();
     context_.host.send(link, HistorySummaryRequest{});
   }
 }
@@ -35,7 +28,8 @@ void MirrorLinks::add_link(wire::LinkId link, MirrorId id) {
 void MirrorLinks::remove_link(wire::LinkId link) {
   for (Mirror& mirror : mirrors_) {
     if (mirror.link == link) {
-      mirror = {mirror.id};
+      mirror.link.reset();
+      mirror.summary.reset();
     }
   }
 }
@@ -44,6 +38,16 @@ void MirrorLinks::handle_summary(MirrorId id, const HistorySummary& summary) {
   if (const auto mirror = std::ranges::find(mirrors_, id, &Mirror::id); mirror != mirrors_.end()) {
     mirror->summary = summary;
   }
+}
+
+std::vector<std::string> MirrorLinks::list_unreachable_mirrors() const {
+  std::vector<std::string> names;
+  for (const Mirror& mirror : mirrors_) {
+    if (!mirror.link) {
+      names.push_back(fmt::format("mirror-{} at {}", mirror.id.value, to_string(mirror.address)));
+    }
+  }
+  return names;
 }
 
 std::optional<wire::LinkId> MirrorLinks::find_link(size_t index, uint64_t batch) const {

@@ -14,15 +14,17 @@ namespace fenceline::memory {
 
 class MirrorLinks {
  public:
-  explicit MirrorLinks(NodeContext& context);
+  explicit MirrorLinks(NodeContext& context) : context_(context) {}
 
-  // Dials the mirrors, unless it already has. A node of the first site has none.
+  // Dials NodeContext::site_mirrors, unless it already has. A node of the first site has none.
   void connect_mirrors();
   void add_link(wire::LinkId link, MirrorId id);
   void remove_link(wire::LinkId link);
   void handle_summary(MirrorId id, const HistorySummary& summary);
 
   [[nodiscard]] size_t get_count() const { return mirrors_.size(); }
+  // Names each mirror without a link, with the address that is dialed.
+  [[nodiscard]] std::vector<std::string> list_unreachable_mirrors() const;
   // The link to the mirror at `index`, if that mirror holds `batch`.
   [[nodiscard]] std::optional<wire::LinkId> find_link(size_t index, uint64_t batch) const;
   // Asks the mirror at `index` again, since it may have changed its generation.
@@ -34,6 +36,7 @@ class MirrorLinks {
     std::optional<wire::LinkId> link;
     // Absent while it is requested.
     std::optional<HistorySummary> summary;
+    wire::Address address;
   };
 
   NodeContext& context_;

@@ -549,7 +549,9 @@ struct EnterGeneration {
   config::SignedGeneration generation;
   Checkpoint checkpoint;
   ByteView state;
-  FENCELINE_FIELDS(generation, checkpoint, state)
+  // Of a promotion: where the node gets the older history. Its cluster file can be outdated.
+  std::vector<StandbyMirror> site_mirrors;
+  FENCELINE_FIELDS(generation, checkpoint, state, since<8>(site_mirrors))
 };
 
 // From a replica to a memory node, and from a memory node or a mirror to a connected mirror. The

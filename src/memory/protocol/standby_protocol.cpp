@@ -15,6 +15,16 @@ StandbyContacts make_standby_contacts(const config::ClusterConfig& config) {
   return contacts;
 }
 
+std::vector<StandbyMirror> list_site_mirrors(const config::ClusterConfig& config) {
+  std::vector<StandbyMirror> mirrors;
+  for (const auto& [id, mirror] : config.mirrors) {
+    if (!mirror.site.empty() && mirror.site == config.site) {
+      mirrors.push_back({id, mirror.node.get_address(), mirror.node.key});
+    }
+  }
+  return mirrors;
+}
+
 uint64_t find_standby_number(const config::ClusterConfig& config) {
   uint64_t number = 0;
   for (const MirrorId id : config.list_standby_mirrors()) {

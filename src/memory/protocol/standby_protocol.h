@@ -39,6 +39,8 @@ struct StandbyContacts {
 
 // It has no mirror unless `config` has a standby.
 [[nodiscard]] StandbyContacts make_standby_contacts(const config::ClusterConfig& config);
+// The mirrors of the site that `config` describes. The first site has none.
+[[nodiscard]] std::vector<StandbyMirror> list_site_mirrors(const config::ClusterConfig& config);
 // The config::MirrorGrant::number of the standby in `config`, or 0.
 [[nodiscard]] uint64_t find_standby_number(const config::ClusterConfig& config);
 // Lets `status` compare a node's list with its own. A double holds it exactly.

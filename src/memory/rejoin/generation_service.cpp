@@ -162,6 +162,9 @@ Result<> GenerationService::enter_generation(const EnterGeneration& command) {
           {{checkpoint}, command.state}, copy_->extent)) {
     return make_disk_full_error();
   }
+  if (!command.site_mirrors.empty()) {
+    context_.site_mirrors = command.site_mirrors;
+  }
   finish_entry();
   return {};
 }

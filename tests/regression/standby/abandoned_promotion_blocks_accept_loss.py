@@ -11,9 +11,7 @@ from interruption import kill_before_file
 from promotion_support import SMALL_SITE, describe_result
 from restore_helpers import commit_orders, erase_node, start_memory_nodes, wait_for_stored_slot
 from standby_site import StandbySite, wait_for_mirrored_slot
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -10,9 +10,7 @@ from cluster_harness import SMALL, Cluster, get_memory_states, run_checked, wait
 from promotion_support import SMALL_SITE, read_slots
 from restore_helpers import commit_orders
 from standby_site import StandbySite
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
