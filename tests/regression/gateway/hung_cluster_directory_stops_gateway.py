@@ -43,4 +43,5 @@ with Cluster() as cluster:
         was_answered and not close_causes,
         f"expected an answer and an open session; got answered={was_answered} after "
         f"{HANG_SECONDS} s and the closes {close_causes}",
+        is_within_ceiling=close_causes in ([], ["lease_expired"]),
     )

@@ -46,4 +46,5 @@ with Cluster() as cluster:
         was_answered and not close_causes,
         f"expected an answer and an open session for the trading member; got answered="
         f"{was_answered} after {HANG_SECONDS} s, the closes {close_causes} and /health {health}",
+        is_within_ceiling=close_causes in ([], ["lease_expired"]),
     )

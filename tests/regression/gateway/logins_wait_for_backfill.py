@@ -15,7 +15,7 @@ from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 ORDER_BYTES = 50 if IS_CONTROL else 300
 MAX_LOGIN_SECONDS = 5
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 
 def limit_bandwidth(source_port: int, megabits_per_second: int) -> None:
@@ -63,4 +63,5 @@ with Cluster(tuning=SMALL) as cluster:
         f"expected Login Accepted at 2 within {MAX_LOGIN_SECONDS} s; got "
         f"{attempts[-1].describe_state()} after {login_seconds:.1f} s and {len(attempts)} logins, "
         f"the first of which was {attempts[0].describe_state()}",
+        is_within_ceiling=attempts[-1].first_number == 2,
     )

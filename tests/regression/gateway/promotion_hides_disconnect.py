@@ -14,7 +14,7 @@ from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 
 EXPECTED_CAUSES = {1: "closed_by_client", 2: "lease_expired", 3: "gateway_shutdown"}
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 with Cluster() as cluster:
     cluster.start_all()
@@ -45,4 +45,5 @@ with Cluster() as cluster:
     finish(
         all(causes[client][-1] == cause for client, cause in EXPECTED_CAUSES.items()),
         f"expected the last causes {EXPECTED_CAUSES}; got {causes}",
+        is_within_ceiling=all("new_generation" in causes[client] for client in EXPECTED_CAUSES),
     )

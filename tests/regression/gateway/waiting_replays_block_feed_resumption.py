@@ -15,7 +15,7 @@ from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 REPLAY_COUNT = 3 if IS_CONTROL else 5
 MAX_WAIT_SECONDS = 5
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 
 def limit_bandwidth(source_port: int, megabits_per_second: int) -> None:
@@ -60,4 +60,5 @@ with Cluster(tuning=SMALL) as cluster:
         len(member.messages) == 11 and wait_seconds <= MAX_WAIT_SECONDS,
         f"expected the new order within {MAX_WAIT_SECONDS} s; got {len(member.messages)} of 11 "
         f"messages after {wait_seconds:.1f} s, on a login that is {member.describe_state()}",
+        is_within_ceiling=len(member.messages) == 11,
     )
