@@ -17,3 +17,5 @@ so the opening's timestamp, which the tester proposed, does not separate them. O
 With `--first-order-number`, P opens in both and repeats nothing.
 
 **Test.** `library/only_process_refused_as_superseded`, which is expected to fail.
+
+**Review.** Checked by a model that did not write it: it holds for the client and the replicas, but not for the memory nodes, which keep running and stored Q's opening 2 s earlier in A than in B. A fix is left to try: a restarted replica takes a lower bound of a session's age from their monotonic clocks. The limit stands only if they restart too.

@@ -9,3 +9,5 @@ of gateways that run different releases. That needs a new log format.
 
 The advice is removed. An engine that cancels for every cause but `handed_over`, as the example does, cancels these members' orders, and those of all others.
 `gateway/promotion_hides_disconnect` remains an expected failure.
+
+**Review.** Checked by a model that did not write it: this is no proof, and claims none. An entry of log format 8 that marks a planned promotion is left to try.

@@ -9,3 +9,5 @@ To reject every login whose account has an open session and no order in the inde
 The fix needs a new query, which link format 8 permits, and a method of the client that runs it before the session opens.
 
 **Test.** `gateway/rejected_login_ends_live_connection` remains an expected failure.
+
+**Review.** Checked by a model that did not write it: this is no proof, and claims none. The query for the last entry of an open session is left to try.

@@ -13,3 +13,5 @@ A time limit on the admission only moves the 2 s. The answer "unknown" is true, 
 `suspend-client` stops a client without this limit, since its key stays valid.
 
 **Test.** `library/revoked_client_order_stays_unknown`, which is expected to fail.
+
+**Review.** Checked by a model that did not write it: the two executions are indistinguishable, so the limit holds as long as a revoked key must learn nothing. A query for only the outcomes of its own last entries is left to try, at the cost of that promise.

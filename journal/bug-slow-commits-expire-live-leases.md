@@ -13,3 +13,5 @@ with strict priority over the orders, also if a later one had superseded it. And
 a live session cancels its resting orders, so the delay is the safer error. `overload/slow_disks_delay_dead_session_close` shows the same delay with slow bundles.
 
 **Test.** `overload/slow_commits_expire_live_leases` fails at `3e9b97f8`.
+
+**Review.** Checked by a model that did not write it: the delay is the safer error, but the argument is no proof, because an ingress knows which leases have a renewal in its queue. Left to try: charge a renewal less than 4 KiB of the window, so that no queue forms, or pause only the leases whose renewals wait.

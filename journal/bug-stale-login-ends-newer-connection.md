@@ -18,3 +18,5 @@ A first version continued at the answer. That comes at once after a silence of 1
 **Cost.** A login that has waited takes 0.75 s and up to a round trip longer. A proxy answers the probe for its member, so that limit stands.
 
 **Tests.** `gateway/stale_login_ends_newer_connection`. `gateway/stale_login_costs_no_order` required a stale login to win after a silent close, which the probe now detects. It keeps that socket open instead.
+
+**Review.** Checked by a model that did not write it: the limit behind a proxy holds, since the proxy's TCP answers the probe in both executions of gateway-logins.md.

@@ -16,3 +16,5 @@ and then ignores it. Every other process receives the same messages in both. Bel
 **Cost.** In such a partition, a lying ingress and a client that it alone serves keep the cluster "committing". Their orders do commit, and `FencelineNoFailureTolerance` fires.
 
 **Tests.** `monitoring/trading_through_one_ingress_reports_outage`, `HealthScenario.TradingThroughTheOnlyConnectedIngressIsNoOutage`.
+
+**Review.** Checked by a model that did not write it: it holds while no client sends a request; a probe would separate the two executions, but needs a client's key.

@@ -316,3 +316,29 @@ The changes under [Repairs before release 0.4.0](#repairs-before-release-040), w
 The mutant `commit_tracer_ignores_memory_nodes` survived after 664c2108, which also blames the memory nodes that owe a sync. A paused node owes both a write and a sync, so
 either rule names it. The mutant now removes both, which is **weaker**: no test fails if only the rule for writes is removed. No scenario that was tried separates them. With three slow disks
 or longer timeouts the mutant still survived, and two paused nodes cause an abort before a commit counts as slow.
+
+## Review of the changes for release 0.5.0
+
+A model that wrote none of them read the changes to existing tests from 3e9b97f8 to 1a0e2b18, and compared each adopted script with its tester's original. It ran nothing.
+The scripts that 1716e94b added without an original at hand were compared with that commit. Scripts that changed only in markers, ceilings, flags, imports or types are not listed.
+
+| Weaker test | What a broken product can now pass | Repair |
+|---|---|---|
+| `client_control_scenarios_test.cpp`, `ClientWithoutAStatusOpensNoSession` | A client without `has_waiting_orders` that opens although it started long before the resumption. Each new unit test of that close sets the option too | Add the case without the option, with a resumption over 4 s after the start |
+| `standby/promotion_keeps_history_after_gap`, formerly `promotion_refuses_*` | A gap that is too long: its end comes from the command's own report, and the slot after it is not read | Require that the gap ends before the first slot that mirror-5 holds |
+| `engine/slow_commit_log_blames_leader` | Any blame, if a second replica blames the leader in six of the eight pauses | Pause until eight count, and fail the set-up otherwise. `SlowCommitScenario.IdleFollower*` covers the rule |
+| `limits/distant_subscriber_never_catches_up` | A subscriber that lags before its pause counts as the known issue | Put the former 0.5 s into the ceiling |
+| `replicas/transfer_reaches_wrong_replica`, removed | A wrong transfer that only real processes show | Kept: the script could not separate the bug from a stall. `ConsensusScenario.TransferOutlasts*` and its mutant replace it |
+
+Two kinds of expected failure check little. `limits/login_burst_is_rejected_repeatedly` allows seven of eight logins to fail, although it has passed since the gateway paces logins.
+`gateway/promotion_hides_disconnect`, `logins_wait_for_backfill` and `waiting_replays_block_feed_resumption` are marked as timing-dependent, so a fix would not show.
+
+| Verdict | Tests |
+|---|---|
+| As strict, for a changed behaviour | `test_engine.py`, `engine_scenarios_test.cpp` (`UnpublishedMessagesAreLimited`), `engine_state_test.cpp`, `ingress_test.cpp`, `config_test.cpp`, `promotion_steps_test.cpp`, `archive/export_hides_unreadable_archive`, `gateway/stale_login_costs_no_order`, `library/restore_after_quiet_period_stops_engine`, and `archive/accept_loss_reads_mirrors`, whose removed refusal is in `history/accept_loss_checks_operator_log` |
+| As strict, with an exact trigger | In `standby/`: `abandoned_promotion_blocks_accept_loss`, `lost_standby_strands_sealed_site`, `remove_standby_erases_promoted_site`, `repeated_promotion_rejects_positions` and `promotion_seals_site_without_mirror_quorum` |
+| As strict, with another set-up | `standby/consumers_lock_out_promotion`, `limits/full_mirror_hides_history_from_accept_loss`, `limits/gateway_restart_cancels_many_members`; the other `limits/*`, `core/numbered_reruns_wait_for_replays` and `archive/archive_replay_slower_than_log`, whose options became their defaults; `many_pollers.cpp`, `many_subscribers.cpp`, `stress_support.py`, `prometheus_support.py`, `distant_directory.py`, `mock_s3.py` |
+| As strict, for format 8 or a new flag | `format_activation_test.cpp`, `log_clock_test.cpp`, `tests/next_release`, `upgrade/rolling_upgrade`, `standby/promotion_needs_active_format`, `standby/promotion_keeps_longer_mirror`, `run_local_check.py` |
+| As strict, mutants and harness | The mutants `abandoned_session_not_released`, `outdated_mirror_shrinks_quorum`, `standby_known_only_from_file`, `two_promotions_share_a_lineage` and `unopened_client_outlasts_halt`; `stored_history_test.cpp`, `snapshot_reads_test.cpp`, `ingress_timer_test.cpp`, `link_verifier_test.cpp`; the three shims, `interruption.py`, `link_proxy.py`, `release_fixture.py`, `schedule.cmake` and the CMake lists; the simulator's `loss_operator`, `promotion_operator`, `network`, `process`, `scripted_peer`, `simulated_link` and `simulation` |
+| Stricter | The simulator's `client_process` and `random_operator`, which no longer retry after a resumption; `RandomEngineScenario`, `alerts_test.yml`, `run_mutants.py`, `engine/diverging_standby_stops_correct_copies`, `history/rebuilt_hosts_splice_histories`, `standby/promotion_discards_unproven_tail`, `standby/mirror_stops_at_large_batch`, and the three `history/accept_loss_*` that no longer pass `--keep-unproven` |
+| Stricter, by new cases only | `test_accepted_orders.py`, `test_numbered_orders.py`, and the `_test.cpp` files of `health`, `archive`, `session_failure`, `latest_config`, `membership`, `backlog_timer`, `history_index` and the archive, consensus, health, mirror and slow-commit scenarios |

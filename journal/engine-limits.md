@@ -1,7 +1,6 @@
 # Three failures of the engine library that stay limits
 
 Independent testers (models) showed all three. Each script stays an expected failure, and its ceiling now checks what the product says or offers at that moment.
-The arguments below have not been checked by a second reader.
 
 ## An application's exception stops every copy
 
@@ -33,3 +32,5 @@ But it writes the whole state up to once a second in a slow market, and the thin
 What covers every restore is the history after some snapshot, which is the archive, or a snapshot that is stored with the backup. Nothing was built.
 
 **Changed.** After a restore, the error names the snapshot of the backup, and no longer a recent one of another copy, which would be abandoned too. **Test.** `library/abandoned_close_without_older_snapshot`.
+
+**Review.** Checked by a model that did not write it: all three hold for what a copy has today. The exception has no local fix. For the standby, a publisher that states its position would help while it runs, and not while it is paused. S17 holds only once the snapshot is saved, so capturing the state before events is a fix left to try for its script.

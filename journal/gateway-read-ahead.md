@@ -25,3 +25,5 @@ so a member with one commit in many seconds is still closed.
 
 A member with a backlog takes up to 16 MiB in the library, as much in the gateway, and 4 MiB and a receive buffer for the extension. A member that hangs after it has used the extension
 is closed after 30 s, as before. In an outage it is closed only after the outage, when the close can commit anyway.
+
+**Review.** Checked by a model that did not write it: the limit beyond the bound holds, since a live and a hung member with full buffers send the gateway the same segments. A larger bound only moves it.

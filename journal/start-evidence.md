@@ -38,3 +38,5 @@ The earlier false refusal had only the hosts' clocks against it. A client that o
 `submit` dates itself by `/proc/self/stat`, which covers a pause before its first instruction. That time survives an exec. A shell that executes its last command in place would
 make every earlier `submit` of its script look like a successor, so the time is ignored if the process has waited for a child. It is rounded up to the next tick for the same reason.
 A library client is not dated so, since a long-running standby must be able to take over. A pause of the whole machine stays undetectable.
+
+**Review.** Checked by a model that did not write it: the two-valued argument holds for a quorum that has lagged. After a restart of only the replicas, the memory nodes' monotonic clocks could still give an age. That `submit` sends its input in the third case is a choice and not a proof: closing there, as a numbered client does, is left to try.
