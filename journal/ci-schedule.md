@@ -76,3 +76,11 @@ A new machine needs 1,910 s. Its ASan build takes 818 s and its TSan build 384 s
 None was adopted. Traps lose UBSan's messages, and the last two rows lose checks or run time: `-O0` for the tests alone would save an estimated 100 s, but their
 objects grow fourfold, and the linker then prefers their unoptimized copies of inline functions. Half of the time remains at `-O0`, so unity builds, which instantiate each template once, are the next
 candidate. They need unique names in all anonymous namespaces of a module.
+
+## The tests with tens of thousands of sessions
+
+The scripts in `tests/regression/limits` end in a collapse when the cores are short, so their results are not proportional to the machine's speed.
+At a load average of 120 to 200 on 32 cores, three controls failed, and waits of 7 to 12 s became 25 to 40 s or more. They therefore run in the `load` stage.
+
+Reserving 16 cores each was not enough. The control of `restart_of_replicas_stalls_many_sessions` waited 9.0 s beside its own test at a load average that started at 25,
+and 1.0 and 2.0 s without it at about 75. The shared resource was not found. These tests now run alone, which is estimated at five minutes. Their ceilings require a recovery within the observation, about five times the usual wait.

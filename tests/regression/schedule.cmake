@@ -52,6 +52,14 @@ set(tests_with_16_processors
 
 # These run alone. A control is listed by its own name.
 set(serial_tests
+    limits/gateway_restart_cancels_many_members
+    limits/login_burst_is_rejected_repeatedly
+    limits/login_burst_is_rejected_repeatedly.control
+    limits/long_outage_needs_move_signatures
+    limits/long_outage_needs_move_signatures.control
+    limits/planned_promotion_stalls_many_sessions
+    limits/restart_of_replicas_stalls_many_sessions
+    limits/restart_of_replicas_stalls_many_sessions.control
     overload/outage_on_small_machines
     overload/reads_fall_behind_the_cache
     overload/slow_disks_starve_clients.control
