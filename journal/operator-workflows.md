@@ -67,5 +67,5 @@ Two commands overlap only in one directory, where its lock orders them. The test
 
 ## Time and steadiness
 
-The seven seeds took 19 to 66 s each, and 148 s two at a time, at a load average above 100 on 32 cores. Six of them passed once under injected pauses; seed 89 has not run so.
-About 35 other seeds ran on the fixed code or its drafts, with no violation other than those above.
+The seven seeds took 19 to 66 s each, and 148 s two at a time, at a load average above 100 on 32 cores. Each passed once under injected pauses.
+29 other seeds (up to 24, and 31 to 39) ran on the fixed code or its drafts, with no violation other than those above.
