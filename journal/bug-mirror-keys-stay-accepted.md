@@ -5,7 +5,7 @@ A review (a model) found that `remove-mirror` left the key accepted (K3). An ind
 
 **Cause.** A mirror's key file can be in the operator's directory or in that of any site, and each command looked in another one.
 
-**Fix.** `cli/mirror_keys.cpp` reads all of them. `add-mirror` keeps the listed key, or locks it out if no file holds it. `revoke-mirror` locks out
+**Fix.** `cli/mirror_keys.cpp` reads all of them. `add-mirror` keeps the listed key, unless the mirror moves and no file holds that key, which it then locks out. `revoke-mirror` locks out
 and deletes every key of the identifier. `remove-mirror` does the same if the cluster commits, and otherwise names `revoke-mirror`, because it must work
 on a stopped cluster. Each lock-out makes all mirrors reconnect once.
 

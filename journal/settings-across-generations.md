@@ -27,4 +27,5 @@ has the highest confirmation number that any node or the log knows. Otherwise th
 ## Cost
 
 While no site trades, a promotion makes two more round trips, and one synced write for each hold, the access list and the rule.
-Old memory nodes that still run 0.4.0 do not state their rule, so a promotion from them keeps all history and says so.
+Old memory nodes that still run 0.4.0 do not state their rule, so a promotion from a majority of them keeps all history and says so.
+At first one such node was enough for that. An independent tester (a model) found it with `mixed_promotion_drops_retention_rule`, which needs the programs of 0.4.0 and is not in the suite.

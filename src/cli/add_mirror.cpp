@@ -74,7 +74,9 @@ Result<config::ClusterConfig> erase_mirror(const OperatorClient& client, MirrorI
   config::ClusterConfig config = client.get_config();
   config.mirrors.erase(id);
   if (client.get_config().is_standby_mirror(id)) {
-    config::sign_standby_mirror_keys(config, choose_grant_number(client), client.get_key());
+    const Result<uint64_t> grant_number = allocate_grant_number(client);
+    FENCELINE_RETURN_IF_ERROR(grant_number);
+    config::sign_standby_mirror_keys(config, *grant_number, client.get_key());
   }
   return config::validate_config(config).map([&] { return config; });
 }
@@ -158,13 +160,15 @@ Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) 
 
   const std::filesystem::path server_directory =
       config::find_server_directory(client.get_directory(), mirror.site);
-  const Result<crypto::PublicKey> key = provide_mirror_key(client, id, server_directory);
+  const Result<crypto::PublicKey> key =
+      provide_mirror_key(client, id, options.host, server_directory);
   FENCELINE_RETURN_IF_ERROR(key);
   config.mirrors[id].node.key = *key;
-  const uint64_t grant_number = choose_grant_number(client);
-  config::sign_mirror_key(config, id, grant_number, client.get_key());
+  const Result<uint64_t> grant_number = allocate_grant_number(client);
+  FENCELINE_RETURN_IF_ERROR(grant_number);
+  config::sign_mirror_key(config, id, *grant_number, client.get_key());
   if (is_in_standby || client.get_config().is_standby_mirror(id)) {
-    config::sign_standby_mirror_keys(config, grant_number, client.get_key());
+    config::sign_standby_mirror_keys(config, *grant_number, client.get_key());
   }
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), config));
   write_output(fmt::format(

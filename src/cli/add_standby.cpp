@@ -143,7 +143,9 @@ Result<> add_standby(const OperatorClient& client, const StandbyOptions& options
     cluster_options.base_port =
         std::min<uint32_t>(active.replicas.front().port + kSitePortDistance, UINT16_MAX);
   }
-  cluster_options.grant_number = choose_grant_number(client);
+  const Result<uint64_t> grant_number = allocate_grant_number(client);
+  FENCELINE_RETURN_IF_ERROR(grant_number);
+  cluster_options.grant_number = *grant_number;
   const Result<config::GeneratedCluster> cluster =
       config::generate_standby(erase_standby(active), options.site, cluster_options,
                                crypto::PrivateKey::generate().get_seed(), client.get_key());

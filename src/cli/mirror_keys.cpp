@@ -1,7 +1,11 @@
 #include "cli/mirror_keys.h"
 
+#include <absl/strings/numbers.h>
+
 #include "base/error.h"
+#include "base/files.h"
 #include "cli/access_commands.h"
+#include "cli/output.h"
 #include "config/cluster_directory.h"
 #include "config/mirror_key.h"
 
@@ -31,6 +35,7 @@ Result<KeyFiles> load_key_files(const std::filesystem::path& directory, MirrorId
 }  // namespace
 
 Result<crypto::PublicKey> provide_mirror_key(const OperatorClient& client, MirrorId id,
+                                             const std::string& host,
                                              const std::filesystem::path& server_directory) {
   const auto& mirrors = client.get_config().mirrors;
   if (mirrors.contains(id)) {
@@ -43,6 +48,14 @@ Result<crypto::PublicKey> provide_mirror_key(const OperatorClient& client, Mirro
         });
       }
     }
+    if (host == mirrors.at(id).node.host) {
+      write_output(fmt::format(
+          "mirror-{0} keeps its key, of which this directory has no file. If its host has lost "
+          "that "
+          "file too, run `fenceline admin revoke-mirror --id {0}`, and repeat this command.\n",
+          id.value));
+      return mirrors.at(id).node.key;
+    }
     if (const Result<> result = lock_out_mirror(client, id); !result) {
       return make_error(result.error().code,
                         "nothing was changed, because no file holds the key of mirror-{}, and "
@@ -51,6 +64,10 @@ Result<crypto::PublicKey> provide_mirror_key(const OperatorClient& client, Mirro
                         id.value, result.error().message,
                         config::get_key_path(server_directory, to_principal(id)).string());
     }
+    write_output(
+        fmt::format("mirror-{} gets a new key, because no file holds its key. Its process on {} is "
+                    "locked out.\n",
+                    id.value, mirrors.at(id).node.host));
   }
   return config::load_or_generate_key(server_directory, to_principal(id))
       .map([](const crypto::PrivateKey& key) { return key.get_public_key(); });
@@ -79,14 +96,27 @@ Result<> lock_out_mirror(const OperatorClient& client, MirrorId id) {
   return {};
 }
 
-uint64_t choose_grant_number(const OperatorClient& client) {
+Result<uint64_t> allocate_grant_number(const OperatorClient& client) {
+  // The readers of the log skip a file with this extension.
+  const std::filesystem::path path = client.get_directory() / "operator-log" / "mirror-grant.txt";
   uint64_t number = 0;
+  if (std::error_code is_absent; std::filesystem::exists(path, is_absent)) {
+    const Result<std::string> text = read_file(path, FileAccess::kPublic);
+    FENCELINE_RETURN_IF_ERROR(text);
+    if (!absl::SimpleAtoi(*text, &number)) {
+      return make_error(ErrorCode::kCorrupt, "{} holds no number; restore or remove it",
+                        path.string());
+    }
+  }
   for (const NodeStatus& node : client.get_status().nodes) {
     if (node.node.role == Role::kMemoryNode && node.metrics) {
       number = std::max(number, node.metrics->get_value("standby_number"));
     }
   }
-  return config::choose_grant_number(client.get_config(), number, std::chrono::system_clock::now());
+  number =
+      config::choose_grant_number(client.get_config(), number, std::chrono::system_clock::now());
+  FENCELINE_RETURN_IF_ERROR(write_file(path, fmt::format("{}\n", number), FileAccess::kPublic));
+  return number;
 }
 
 }  // namespace fenceline::cli

@@ -52,18 +52,20 @@ bool OperatorSettings::read_old_site(SiteNodes& nodes, bool is_majority_intact) 
       estimates.push_back(std::move(estimate));
     });
   });
+  // Release 0.4.0 does not state its rule.
+  std::erase_if(estimates, [](const auto& estimate) { return !estimate.settings; });
   if (!is_majority_intact || estimates.size() < majority_) {
     return false;
   }
   for (const memory::RetentionEstimate& estimate : estimates) {
-    if (estimate.confirmation_number == retention_number_ && estimate.settings &&
+    if (estimate.confirmation_number == retention_number_ &&
         estimate.settings->confirmed_retention) {
       settings_.confirmed_retention = estimate.settings->confirmed_retention;
     }
   }
   // An interrupted command can have put a longer rule into effect without confirming it.
   const auto is_unconfirmed = [](const memory::RetentionEstimate& estimate) {
-    return !estimate.settings || !estimate.settings->confirmed_retention;
+    return !estimate.settings->confirmed_retention;
   };
   if (std::ranges::any_of(estimates, is_unconfirmed)) {
     settings_.confirmed_retention.reset();

@@ -5,8 +5,8 @@
 namespace fenceline::memory {
 namespace {
 
-// The StandbyRecord::version of the list with this grant number. A list of release 0.4.0 has number
-// 0. The next version stays free for the operator's statement that the standby no longer exists.
+// The StandbyRecord::version of the list with this grant number. The next version stays free for
+// the operator's statement that the standby no longer exists.
 constexpr uint64_t get_record_version(uint64_t number) { return 2 * number + 1; }
 
 }  // namespace
@@ -48,7 +48,10 @@ bool StandbyGate::handle_contacts(Principal sender, const StandbyContacts& conta
                 config::identify_mirror(context_.config, *contacts.sender_key) != sender)) {
     return false;
   }
-  const uint64_t version = get_record_version(grant ? grant->number : 0);
+  // A list of release 0.4.0 has no number, so it counts only if the node knows of no standby.
+  const StandbyRecord& newest = find_newest_record();
+  const uint64_t version = grant ? get_record_version(grant->number)
+                                 : newest.version + (newest.contacts.mirrors.empty() ? 1 : 0);
   if (contacts.membership == context_.config.get_membership_number() &&
       version > find_newest_record().version) {
     // The mirror repeats its message on its next link, and the peers pass it on.

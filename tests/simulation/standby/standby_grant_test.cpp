@@ -71,6 +71,17 @@ TEST_F(StandbyGrantTest, OnlyAStandbyMirrorWithAHigherNumberReplacesTheList) {
   EXPECT_TRUE(is_stored(later));
 }
 
+TEST_F(StandbyGrantTest, ListWithoutANumberCountsAfterTheStandbyIsForgotten) {
+  simulation.add_scripted_peer(kOperatorPrincipal)
+      .send_to(simulation.get_memory_nodes(),
+               memory::OperatorRequest{memory::VoteWithoutStandby{.should_forget_standby = true}});
+  simulation.run_for(200ms);
+  ASSERT_TRUE(is_stored({}));
+  const memory::StandbyContacts contacts = memory::make_standby_contacts(simulation.get_config());
+  send_as_mirror(kStandbyMirror, contacts);
+  EXPECT_TRUE(is_stored(contacts));
+}
+
 TEST_F(StandbyGrantTest, MirrorPlacesOnlyItsOwnArchiveHold) {
   const memory::ArchiveHold hold{.mirror = kOrdinaryMirror, .archive_number = 1};
   const auto has_hold = [&] {
