@@ -147,6 +147,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 
 ### The rules of release 0.5.0
 
+- [A seeded test of operator workflows](operator-workflows.md)
 - [Testing every alert rule in every environment](alert-rule-matrix.md)
 - [Which gaps an archive may have](archive-gaps.md)
 - [Three failures of the engine library that stay limits](engine-limits.md)
@@ -179,6 +180,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A9: after a shutdown, an age rule removed most history without `--force`](bug-a9-age-rule-after-shutdown.md)
 - [The example engine failed when a restore abandoned a close in a quiet period](bug-abandoned-close-after-quiet-period.md)
 - [Abandoned copy files stayed without a retention rule](bug-abandoned-copy-files-stay.md)
+- [After an abandoned promotion, `accept-loss` refused at the active site](bug-abandoned-promotion-blocks-accept-loss.md)
 - [Abandoned reads caused a false "not committing"](bug-abandoned-read-reports-not-committing.md)
 - [A mirror's restart made a gateway discard its index](bug-absent-mirror-resets-index.md)
 - [`accept-loss` exited 0 although the only copy of the history was unreadable](bug-accept-loss-hides-read-error.md)
@@ -409,6 +411,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A client that missed its revocation never closed](bug-missed-revocation-hangs-member.md)
 - [`add-mirror --max-bytes 500` deleted a mirror's history](bug-mistyped-mirror-limit.md)
 - [Orders with mixed timeouts kept a backlog from draining](bug-mixed-timeouts-collapse-throughput.md)
+- [After a standby's mirror had moved, the promoted site never got its older history](bug-moved-standby-mirror-stalls-backfill.md)
 - [With f = 0, committed moves hid a waiting client](bug-moves-hide-waiting-client.md)
 - [With f = 0, passing clients made an isolated follower depose the leader](bug-new-clients-depose-majority-leader.md)
 - [The newest of three clients closed](bug-newest-client-yields-to-older.md) (superseded)
