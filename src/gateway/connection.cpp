@@ -138,15 +138,30 @@ void Connection::continue_shutdown(TimePoint now) {
     return;
   }
   const bool has_open_session = state_ != State::kOpening && session_ && !session_->is_closed();
-  if (has_open_session && !worker_.handover_window.try_start_handover(now)) {
+  if (has_open_session && !worker_.handover_window.check_capacity(now)) {
     return;
   }
-  shutdown_state_ = has_open_session ? ShutdownState::kHandingOver : ShutdownState::kDone;
+  shutdown_state_ = has_open_session ? ShutdownState::kDraining : ShutdownState::kDone;
   stop_taking_orders(kGatewayShutdown, "the gateway is shutting down");
   shutdown_deadline_ = now + HandoverWindow::kTimeout;
   if (session_) {
     session_->expedite_replay();
   }
+  if (has_open_session && session_->is_drained()) {
+    // At once, so that the following members see the window fill and keep trading.
+    std::ignore = try_start_close(now);
+  }
+}
+
+bool Connection::try_start_close(TimePoint now) {
+  if (shutdown_state_ == ShutdownState::kDraining && close_cause_ == kGatewayShutdown &&
+      !session_->is_closed()) {
+    if (!worker_.handover_window.try_start_handover(now)) {
+      return false;
+    }
+    shutdown_state_ = ShutdownState::kHandingOver;
+  }
+  return true;
 }
 
 void Connection::stop_taking_orders(SessionCloseCause cause, std::string_view text) {
@@ -295,8 +310,9 @@ void Connection::begin_draining(SessionCloseCause cause, std::string_view text) 
 void Connection::continue_draining(TimePoint now) {
   discard_input();
   const bool is_drained = session_->is_drained();
-  if (is_drained ||
-      (now >= deadline_ && (should_drop_unsent_orders_ || !session_->has_pending_orders()))) {
+  const bool has_drain_expired =
+      now >= deadline_ && (should_drop_unsent_orders_ || !session_->has_pending_orders());
+  if ((is_drained || has_drain_expired) && try_start_close(now)) {
     session_->begin_close(close_cause_.value_or(kGatewayError));
   }
   // A member that learned of the shutdown before the log has would supersede its own session.

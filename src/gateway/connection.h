@@ -86,9 +86,12 @@ class Connection {
     kClosing,
   };
 
-  enum class ShutdownState { kNone, kQueued, kHandingOver, kDone };
+  // Only kHandingOver counts in the HandoverWindow, because a drain costs no signature check.
+  enum class ShutdownState { kNone, kQueued, kDraining, kHandingOver, kDone };
 
   void continue_shutdown(TimePoint now);
+  // Returns false if the session's close is a handover, and the HandoverWindow is full.
+  [[nodiscard]] bool try_start_close(TimePoint now);
   // Runs inside the poll, so that the orders leave at its end, ahead of the round's answers.
   void handle_socket_event();
   void continue_opening(TimePoint now);

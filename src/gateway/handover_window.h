@@ -16,9 +16,13 @@ class HandoverWindow {
   static constexpr std::chrono::seconds kTimeout{3};
 
   // Returns false if the caller must ask again later. The first call starts the timeout.
-  [[nodiscard]] bool try_start_handover(TimePoint now) {
+  [[nodiscard]] bool check_capacity(TimePoint now) {
     deadline_ = std::min(deadline_, now + kTimeout);
-    const bool can_start = active_count_ < kMaxActiveCount || has_expired(now);
+    return active_count_ < kMaxActiveCount || has_expired(now);
+  }
+  // The same, and counts the handover as active.
+  [[nodiscard]] bool try_start_handover(TimePoint now) {
+    const bool can_start = check_capacity(now);
     active_count_ += can_start ? 1 : 0;
     return can_start;
   }

@@ -9,6 +9,7 @@ set(tests_with_4_processors
     gateway/feed_resumptions_wait_for_downloads
     gateway/full_index_disk_ignores_lower_limit
     gateway/full_index_disk_keeps_reserve
+    gateway/paced_handovers_outlast_restart_window
     gateway/size_limit_blocks_restore
     library/sequential_close_expires_lease
     network/replay_livelock_on_shared_link
@@ -76,6 +77,7 @@ set(load_tests
     core/rerun_waits_for_other_clients_reads
     gateway/feed_resumptions_wait_for_downloads
     gateway/gateway_failover_rejects_logins
+    gateway/paced_handovers_outlast_restart_window
     limits/distant_subscriber_never_catches_up
     limits/full_mirror_hides_history_from_accept_loss
     limits/high_client_id_slows_resumptions
