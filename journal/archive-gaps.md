@@ -17,7 +17,11 @@ covers the gap and ends exactly there. A checkpoint that was archived before the
 A range from batch 0 accepts nothing. It only says where the nodes' history starts, and `accept-loss` reported it as removed by retention. The price: if the
 start of the history was truly lost and an archive holds a part of it, the commands fail at the gap and need `--from` or `--since`.
 
+Wrong guess: that expired history is always a range from batch 0. A restored old backup puts it [in the middle](bug-verify-accepts-gap-of-expired-range.md), in
+generations of this release too. `verify` tells such a range apart by the report in `operator-log`; `export`, `restore` and the mirror do not.
+
 **Limit.** Take a range in the middle of the history that 0.4.0 reported as lost, and a mirror that archived its last interval only afterwards. If the last
 segments of that interval are deleted, the archive has the same bytes as one whose mirror never had them. The gap then passes, and is printed.
 
-`export` from the nodes uses the same rule: an archive's gap by the above, and the nodes' gap only once every configured archive has shown that it lacks the batches.
+`export` from the nodes uses the same rule: it crosses a gap, be it an archive's or the nodes', only once the nodes and every configured archive have shown that they lack the batch.
+At first this held [only for the nodes' gap](bug-export-skips-range-of-second-archive.md).

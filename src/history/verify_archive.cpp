@@ -14,7 +14,11 @@ class ArchiveVerifier final : private HistoryVisitor {
  public:
   ArchiveVerifier(archive::ArchiveReader& reader, const config::ClusterConfig& config,
                   const OperatorLog& log)
-      : reader_(reader), config_(config), signatures_(reader, config, log), replay_(config) {}
+      : reader_(reader),
+        config_(config),
+        log_(log),
+        signatures_(reader, config, log),
+        replay_(config) {}
 
   Result<VerifiedArchive> verify_from(const CheckpointName& first) {
     result_.first_slot = first.last_slot + 1;
@@ -82,10 +86,37 @@ class ArchiveVerifier final : private HistoryVisitor {
     return {};
   }
 
+  // A generation's ranges also cover expired history, which only its report tells apart. A backup
+  // holds no more than the nodes did, so it may lack that history.
+  Result<> check_gap_reported(const config::LostRange& gap) const {
+    bool has_expired = false;
+    for (const auto& [number, generation] : log_.generations) {
+      const auto report = log_.reports.find(number);
+      if (report == log_.reports.end() ||
+          config::LostHistory(generation).find_surviving_batch(gap.begin.batch_count) !=
+              gap.end.batch_count) {
+        continue;
+      }
+      if (report->second.last_expired_slot <= gap.begin.last_slot) {
+        return {};
+      }
+      has_expired = true;
+    }
+    if (!has_expired || reader_.get_generation().backup) {
+      return {};
+    }
+    return make_error(ErrorCode::kCorrupt,
+                      "the archive lacks slots {} to {}, and retention had removed slot {} before "
+                      "it was archived; fill the gap from a backup, or pass --from {}",
+                      gap.begin.last_slot + 1, gap.end.last_slot, gap.begin.last_slot + 1,
+                      gap.end.last_slot + 1);
+  }
+
   Result<> on_start(const LoadedCheckpoint& loaded) override {
     if (batch_count_ < loaded.get_batch_count()) {
       result_.lost_ranges.push_back({{batch_count_, replay_.get_state().get_last_slot()},
                                      {loaded.get_batch_count(), loaded.get_next_slot() - 1}});
+      FENCELINE_RETURN_IF_ERROR(record_problem(check_gap_reported(result_.lost_ranges.back())));
     }
     batch_count_ = loaded.get_batch_count();
     FENCELINE_RETURN_IF_ERROR(replay_.restore_checkpoint(loaded));
@@ -131,6 +162,7 @@ class ArchiveVerifier final : private HistoryVisitor {
 
   archive::ArchiveReader& reader_;
   const config::ClusterConfig& config_;
+  const OperatorLog& log_;
   SignatureCheck signatures_;
   StateReplay replay_;
   uint64_t first_batch_ = 0;
