@@ -8,6 +8,7 @@ Found by an independent tester (a model).
 **Cause.** A generation's lost ranges say what the memory nodes lack, and include expired history. The readers took them for what no source holds.
 
 **Fix.** See [the design](archive-gaps.md). `export` now asks every archive for each batch that the nodes lack, and compares the digest where they join.
+As first written, it still crossed the gap of one archive [without asking the next](bug-export-skips-range-of-second-archive.md).
 
 **Cost.** `export` fails at a lost range while a configured archive is unreadable. It also hashes each batch that it reads from the nodes.
 

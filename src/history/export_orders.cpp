@@ -14,6 +14,28 @@ namespace {
 using archive::CheckpointName;
 using memory::CheckpointSelector;
 
+// Passes the batches of a walk on to `target`, and ends the walk at the first accepted gap.
+class ContiguousVisitor final : public HistoryVisitor {
+ public:
+  explicit ContiguousVisitor(HistoryVisitor& target) : target_(target) {}
+
+  [[nodiscard]] const std::optional<LoadedCheckpoint>& get_gap_end() const { return gap_end_; }
+
+ private:
+  Result<> on_start(const LoadedCheckpoint& loaded) override {
+    gap_end_ = loaded;
+    return {};
+  }
+  Result<> on_batch(ByteView batch) override { return target_.on_batch(batch); }
+  Result<> on_checkpoint(const LoadedCheckpoint& loaded) override {
+    return target_.on_checkpoint(loaded);
+  }
+  [[nodiscard]] bool is_done() const override { return gap_end_ || target_.is_done(); }
+
+  HistoryVisitor& target_;
+  std::optional<LoadedCheckpoint> gap_end_;
+};
+
 class OrderExporter final : private HistoryVisitor {
  public:
   OrderExporter(const ExportOptions& options, const config::ClusterConfig& config,
@@ -119,7 +141,8 @@ class OrderExporter final : private HistoryVisitor {
   }
 
   // Advances beyond a batch that the nodes could not read because of `cause`. It skips batches only
-  // within an accepted gap, and only once every archive has shown that it lacks them.
+  // within an accepted gap, only once every archive has shown that it lacks them, and only up to
+  // the first checkpoint at which any source continues.
   Result<> pass_missing_batches(ClusterSnapshot& snapshot, const Error& cause) {
     const uint64_t batch = position_.batch_count;
     std::vector<Result<OpenArchive>> archives = open_archives(snapshot);
@@ -127,13 +150,22 @@ class OrderExporter final : private HistoryVisitor {
     // The first one after `batch` of an archive that starts later.
     std::optional<CheckpointName> next;
     archive::ArchiveReader* next_reader = nullptr;
+    // The earliest end of an archive's accepted gap at `batch`.
+    std::optional<LoadedCheckpoint> gap_end;
     for (Result<OpenArchive>& input : archives) {
       const Result<> read = input.and_then([&](OpenArchive& opened) -> Result<> {
         archive::ArchiveReader& reader = opened.reader;
         const auto first = reader.find_first_checkpoint(0);
         FENCELINE_RETURN_IF_ERROR(first);
         if (first->value().batch_count <= batch) {
-          return continue_walk(reader, config_, position_, reader.get_batch_count(), *this);
+          ContiguousVisitor visitor(*this);
+          Result<> walked =
+              continue_walk(reader, config_, position_, reader.get_batch_count(), visitor);
+          if (const std::optional<LoadedCheckpoint>& end = visitor.get_gap_end();
+              end && (!gap_end || end->get_batch_count() < gap_end->get_batch_count())) {
+            gap_end = end;
+          }
+          return walked;
         }
         if (!next || first->value().is_before(*next)) {
           std::tie(next, next_reader) = std::tuple(*first, &reader);
@@ -146,7 +178,9 @@ class OrderExporter final : private HistoryVisitor {
       failure = read ? failure : read.error();
     }
     const config::LostHistory lost_history(snapshot.get_generation().statement);
-    const config::LostRange* gap = lost_history.find_accepted_gap(batch);
+    // A later generation can have merged an archive's accepted gap with expired history.
+    const config::LostRange* gap =
+        gap_end ? lost_history.find_range(batch) : lost_history.find_accepted_gap(batch);
     if (failure || gap == nullptr) {
       return make_error(
           failure ? failure->code : cause.code,
@@ -155,8 +189,13 @@ class OrderExporter final : private HistoryVisitor {
           decoder_->get_last_applied_slot(), cause.message,
           failure ? failure->message : "no archive holds it");
     }
-    if (next && next->batch_count < gap->end.batch_count) {
+    const uint64_t end_batch =
+        std::min(gap->end.batch_count, gap_end ? gap_end->get_batch_count() : UINT64_MAX);
+    if (next && next->batch_count < end_batch) {
       return walk_archive(*next_reader, config_, *next, next->batch_count, *this);
+    }
+    if (gap_end && gap_end->get_batch_count() == end_batch) {
+      return on_start(*gap_end);
     }
     return read_range_end(snapshot, *gap).and_then([&](const auto& end) { return on_start(end); });
   }
