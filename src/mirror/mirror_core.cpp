@@ -333,12 +333,15 @@ TimePoint MirrorCore::poll_archive() {
   }
   learner::RemoteMemory& nodes = source_->find_memory_client()->get_remote();
   const TimePoint deadline = archiver_->poll(nodes, hold_reporter_.get_promise(nodes));
-  const std::optional<uint64_t> watermark = archiver_->find_watermark();
-  const TimePoint report_time = hold_reporter_.poll(nodes, watermark);
-  const uint64_t held_batch = hold_reporter_.is_released() ? UINT64_MAX : watermark.value_or(0);
+  const TimePoint report_time = hold_reporter_.poll(nodes, archiver_->find_watermark());
   // A released hold returns only once the start is archived, and that must not expire meanwhile.
-  store_->set_held_batch(archiver_->is_starting() ? 0 : held_batch);
+  const bool is_released = hold_reporter_.is_released() && !archiver_->is_starting();
+  store_->set_held_batch(is_released ? UINT64_MAX : get_archived_batch_count());
   return std::min(deadline, report_time);
+}
+
+uint64_t MirrorCore::get_archived_batch_count() const {
+  return archiver_->is_starting() ? 0 : archiver_->find_watermark().value_or(0);
 }
 
 void MirrorCore::apply_retention() {
@@ -352,6 +355,12 @@ void MirrorCore::apply_retention() {
   if (rule == memory::RetentionRule{}) {
     store_->expire_through(source_->get_expired_seek_key());
   } else if (!poll_backfill()) {
+    store_->apply_retention(rule, host_.get_wall_time());
+  } else if (archiver_ && store_->has_disk_fault() &&
+             source_->find_memory_client()->get_remote().is_storage_full()) {
+    // Waiting would deadlock: the nodes need space to become healthy, which needs a higher
+    // watermark, which needs space here. Only archived history goes, even if the hold is released.
+    store_->set_held_batch(get_archived_batch_count());
     store_->apply_retention(rule, host_.get_wall_time());
   }
 }

@@ -88,6 +88,8 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   void follow_generation();
   void copy_checkpoints();
   TimePoint poll_archive();
+  // The archive holds the mirror's batches before this one. Requires `archiver_`.
+  [[nodiscard]] uint64_t get_archived_batch_count() const;
   void apply_retention();
   // Whether the memory nodes may still have to copy the history of a new generation from here.
   [[nodiscard]] bool poll_backfill();
