@@ -105,6 +105,9 @@ class ClientBase(ABC):
     @property
     def pending_count(self) -> int:
         """The number of orders without a final outcome, or whose `on_outcome` call is due."""
+        return self._count_pending_orders()
+
+    def _count_pending_orders(self) -> int:
         # A poll in between moves an order to the deque, so this sequence misses none.
         count = self._get_native().get_pending_count()
         if self._has_due_outcomes():
@@ -195,7 +198,7 @@ class ClientBase(ABC):
 
         Also raises like _check_numbered_orders.
         """
-        if self.pending_count > 0 or self._has_undispatched_events():
+        if self._count_pending_orders() > 0 or self._has_undispatched_events():
             return False
         native = self._get_native()
         if native.unknown_order_count > 0 and native.close_error is not None:
@@ -275,7 +278,7 @@ class ClientBase(ABC):
         is_waiting = submission.has_waited and not submission.is_submitted()
         if is_waiting and submission.get_remaining_seconds() == 0:
             error = create_timeout_error(
-                f"capacity beside {self.pending_count} pending orders",
+                f"capacity beside {self._count_pending_orders()} pending orders",
                 submission.timeout,
                 self._get_native().describe_connection_error(),
             )
@@ -291,7 +294,7 @@ class ClientBase(ABC):
 
     def _create_outcome_timeout_error(self) -> FencelineError:
         return create_timeout_error(
-            f"outcome for any of {self.pending_count} pending orders",
+            f"outcome for any of {self._count_pending_orders()} pending orders",
             self._timeout,
             self._get_native().describe_connection_error(),
         )

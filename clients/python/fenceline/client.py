@@ -39,6 +39,16 @@ class Client(ClientBase):
         finally:
             self.close()
 
+    @property
+    def pending_count(self) -> int:
+        """Runs the due `on_outcome` calls, and returns the number of orders that remain pending.
+
+        A loop that waits for 0 therefore ends after the last call, whether it polls or sleeps.
+        """
+        if self._has_due_outcomes():
+            self._driver.poll()
+        return self._count_pending_orders()
+
     def wait_until_ready(self) -> int:
         """Waits for the session to open.
 

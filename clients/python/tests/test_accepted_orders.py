@@ -100,6 +100,25 @@ def test_close_dispatches_the_outcomes_of_the_background_thread(running_cluster:
     client.submit(b"a")
     while client._get_native().get_pending_count() > 0:
         time.sleep(0.01)
-    assert (client.pending_count, outcomes) == (1, [])
+    assert outcomes == []
     client.close()
     assert [outcome.status for outcome in outcomes] == [OrderStatus.COMMITTED]
+
+
+@pytest.mark.parametrize("should_poll", [False, True])
+def test_pending_count_reaches_zero_after_the_last_callback(
+    running_cluster: Path, should_poll: bool
+) -> None:
+    outcomes: list[OrderOutcome] = []
+    with Client(running_cluster, 0, on_outcome=outcomes.append) as client:
+        client.submit(b"a")
+        while client._get_native().get_pending_count() > 0:
+            time.sleep(0.01)
+        deadline = time.monotonic() + 30
+        while client.pending_count > 0:
+            assert time.monotonic() < deadline
+            if should_poll:
+                client.poll(0.01)
+            else:
+                time.sleep(0.01)
+        assert [outcome.status for outcome in outcomes] == [OrderStatus.COMMITTED]
