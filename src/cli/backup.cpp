@@ -17,6 +17,12 @@ Result<> run_backup(const history::BackupOptions& options) {
   if (!summary->is_complete) {
     warn_of_incomplete_history();
   }
+  if (summary->comparison_error) {
+    write_diagnostic(
+        "warning: if the data directories here are old copies, the backup lacks the later orders; "
+        "they were not compared with a running node: {}\n",
+        summary->comparison_error->message);
+  }
   write_output(fmt::format("wrote the history from slot {} on to {}\n", summary->first_slot,
                            options.output_directory.string()));
   if (options.source.is_offline) {

@@ -109,6 +109,32 @@ std::string format_archive_text(uint64_t generation, const history::VerifiedArch
                    archive.end.batch_count, crypto::encode_hex(archive.end.history_digest));
 }
 
+// Why `watermark` shows nothing of the archive's end, or nullopt if that end is checked.
+std::optional<std::string> explain_unchecked_end(
+    const archive::ArchiveReader& reader, const history::ArchiveOptions& options,
+    const Result<std::optional<memory::ArchiveHold>>& watermark) {
+  if (!watermark) {
+    return watermark.error().message;
+  }
+  // A backup states its own end.
+  if (reader.get_generation().backup) {
+    return std::nullopt;
+  }
+  if (!*watermark) {
+    return fmt::format(
+        "they have no hold for {}; name the archive by its mirror's location in cluster.toml",
+        options.location);
+  }
+  if ((*watermark)->batch_count == 0) {
+    return "its mirror has reported no watermark to them yet";
+  }
+  if (options.generation && *options.generation < (*watermark)->generation) {
+    return fmt::format("their watermark belongs to the later generation {}",
+                       (*watermark)->generation);
+  }
+  return std::nullopt;
+}
+
 Result<> verify_archive(const VerifyOptions& options) {
   const Result<config::ClusterConfig> config =
       config::load_config(options.source.cluster_directory);
@@ -122,11 +148,11 @@ Result<> verify_archive(const VerifyOptions& options) {
   Result<history::VerifiedArchive> archive =
       history::verify_archive(input->reader, *config, options.from_slot, *log);
   FENCELINE_RETURN_IF_ERROR(archive);
-  if (!watermark) {
+  if (const auto cause = explain_unchecked_end(input->reader, options.archive, watermark)) {
     write_diagnostic(
         "warning: a deletion of the archive's newest objects would not show, because "
         "its end was not compared with the memory nodes: {}\n",
-        watermark.error().message);
+        *cause);
   } else if (*watermark) {
     history::check_archive_end(input->reader, options.archive, **watermark)
         .or_else([&](const Error& error) { archive->problems.push_back(error); });

@@ -150,11 +150,14 @@ tl::unexpected<Error> make_incomplete_error(const ClusterSnapshot& snapshot) {
       failures);
 }
 
-// Fails if a running node shows that the data directories of `offline` are old copies.
-Result<> check_copies_current(const ClusterSnapshot& offline, const SourceOptions& options) {
-  // An offline backup needs no key, and then has nobody to ask.
+// Fails if a running node shows that the data directories of `offline` are old copies. An offline
+// backup needs neither a key nor a running node; without them, this sets `comparison_error`.
+Result<> check_copies_current(const ClusterSnapshot& offline, const SourceOptions& options,
+                              std::optional<Error>& comparison_error) {
   auto sources = open_running_sources(offline.get_config(), options);
   if (!sources || std::ranges::none_of(*sources, &Result<NodeSource>::has_value)) {
+    comparison_error =
+        sources ? Error{ErrorCode::kUnavailable, "no memory node answers"} : sources.error();
     return {};
   }
   const auto running = ClusterSnapshot::create(offline.get_config(), std::move(*sources));
@@ -213,8 +216,10 @@ Result<BackupSummary> write_backup(const BackupOptions& options, archive::Object
   snapshot->remove_undecided_tail();
   const uint64_t required_batch_count = snapshot->get_preserved_batch_count();
   const uint64_t generation = snapshot->get_generation().statement.number;
-  Result<> completeness =
-      options.source.is_offline ? check_copies_current(*snapshot, options.source) : Result<>();
+  std::optional<Error> comparison_error;
+  Result<> completeness = options.source.is_offline
+                              ? check_copies_current(*snapshot, options.source, comparison_error)
+                              : Result<>();
   if (completeness && !snapshot->is_complete()) {
     completeness = make_incomplete_error(*snapshot);
   }
@@ -248,8 +253,9 @@ Result<BackupSummary> write_backup(const BackupOptions& options, archive::Object
             : make_incomplete_error(*snapshot);
     stalled_pass_count = writer.get_batch_count() > first_batch ? 0 : stalled_pass_count + 1;
     if (batch_count) {
-      const BackupSummary summary{origin->get_next_slot(), *batch_count,
-                                  completeness && has_required_batches, lost_ranges};
+      BackupSummary summary{origin->get_next_slot(), *batch_count,
+                            completeness && has_required_batches, lost_ranges};
+      summary.comparison_error = comparison_error;
       return options.source.is_offline ? add_history_end(*snapshot, writer, summary) : summary;
     }
     if (writer.has_failed() || batch_count.error().code == ErrorCode::kOutOfRetention ||

@@ -19,6 +19,8 @@ struct BackupSummary {
   // Only for an offline source, which can be an old copy: where its history ends.
   uint64_t last_slot = 0;
   WallTime last_time;
+  // Only for an offline source: why no running node showed whether it is current.
+  std::optional<Error> comparison_error;
 };
 
 struct BackupOptions {
