@@ -325,8 +325,8 @@ The scripts that 1716e94b added without an original at hand were compared with t
 | Weaker test | What a broken product can now pass | Repair |
 |---|---|---|
 | `client_control_scenarios_test.cpp`, `ClientWithoutAStatusOpensNoSession` | A client without `has_waiting_orders` that opens although it started long before the resumption. Each new unit test of that close sets the option too | Add the case without the option, with a resumption over 4 s after the start |
-| `standby/promotion_keeps_history_after_gap`, formerly `promotion_refuses_*` | A gap that is too long: its end comes from the command's own report, and the slot after it is not read | Require that the gap ends before the first slot that mirror-5 holds |
-| `engine/slow_commit_log_blames_leader` | Any blame, if a second replica blames the leader in six of the eight pauses | Pause until eight count, and fail the set-up otherwise. `SlowCommitScenario.IdleFollower*` covers the rule |
+| `standby/promotion_keeps_history_after_gap`, formerly `promotion_refuses_*` | A gap that is too long: its end comes from the command's own report, and the slot after it is not read | Repaired: the gap must end exactly before the first slot in mirror-5's status, and every slot from that one on is read |
+| `engine/slow_commit_log_blames_leader` | Any blame, if a second replica blames the leader in six of the eight pauses | Repaired: it pauses until eight count, and fails the set-up after 200 pauses, which is a count and no deadline. `SlowCommitScenario.IdleFollower*` covers the rule |
 | `limits/distant_subscriber_never_catches_up` | A subscriber that lags before its pause counts as the known issue | Put the former 0.5 s into the ceiling |
 | `replicas/transfer_reaches_wrong_replica`, removed | A wrong transfer that only real processes show | Kept: the script could not separate the bug from a stall. `ConsensusScenario.TransferOutlasts*` and its mutant replace it |
 
@@ -342,3 +342,7 @@ Two kinds of expected failure check little. `limits/login_burst_is_rejected_repe
 | As strict, mutants and harness | The mutants `abandoned_session_not_released`, `outdated_mirror_shrinks_quorum`, `standby_known_only_from_file`, `two_promotions_share_a_lineage` and `unopened_client_outlasts_halt`; `stored_history_test.cpp`, `snapshot_reads_test.cpp`, `ingress_timer_test.cpp`, `link_verifier_test.cpp`; the three shims, `interruption.py`, `link_proxy.py`, `release_fixture.py`, `schedule.cmake` and the CMake lists; the simulator's `loss_operator`, `promotion_operator`, `network`, `process`, `scripted_peer`, `simulated_link` and `simulation` |
 | Stricter | The simulator's `client_process` and `random_operator`, which no longer retry after a resumption; `RandomEngineScenario`, `alerts_test.yml`, `run_mutants.py`, `engine/diverging_standby_stops_correct_copies`, `history/rebuilt_hosts_splice_histories`, `standby/promotion_discards_unproven_tail`, `standby/mirror_stops_at_large_batch`, and the three `history/accept_loss_*` that no longer pass `--keep-unproven` |
 | Stricter, by new cases only | `test_accepted_orders.py`, `test_numbered_orders.py`, and the `_test.cpp` files of `health`, `archive`, `session_failure`, `latest_config`, `membership`, `backlog_timer`, `history_index` and the archive, consensus, health, mirror and slow-commit scenarios |
+
+Changed after that review, and not reviewed: the two repairs above; `history/offline_backup_of_stale_copies`, which no longer accepts a warning in place of the refusal,
+since an offline backup can now warn; and `test_close_dispatches_the_outcomes_of_the_background_thread`, which no longer reads `pending_count` before the close, since that
+now runs the callback. `test_pending_count_reaches_zero_after_the_last_callback` checks the count instead.

@@ -3,7 +3,7 @@
 The standby's mirror is down while retention removes the batches that it lacks from mirror-5.
 """
 from cluster_harness import NODES, SMALL, Cluster, run_checked, wait_until
-from promotion_support import read_slots
+from promotion_support import get_mirror_status, read_slots, wait_for_mirror_state
 from restore_helpers import commit_orders, parse_loss_report, parse_numbers
 from standby_site import StandbySite, wait_for_mirrored_slot
 from verdict import fail_setup, finish
@@ -35,15 +35,19 @@ with Cluster(tuning=SMALL) as cluster:
         cluster.kill(*node)
     site.start_servers(site.list_servers("mirror"))
     site.wait_for_mirrors("disconnected")
+    # Without a source it gets no checkpoint, so its limit removes nothing more.
+    wait_for_mirror_state(cluster, 5, "disconnected")
+    first_held_slot = get_mirror_status(cluster, 5)["first_slot"]
 
     report = site.promote("--old-site-is-stopped")
     first_lost_slot, last_lost_slot = parse_numbers(r"lacks slots (\d+) to (\d+)", report)
     site.wait_for_backfill()
     cluster.kill("mirror", 5)
-    slots = read_slots(cluster, 1, "--to", 100)[0] + read_slots(cluster, last_lost_slot + 2)[0]
+    slots = read_slots(cluster, 1, "--to", 100)[0] + read_slots(cluster, first_held_slot)[0]
     finish(
         parse_loss_report(report)[1] == last_slot
-        and first_lost_slot == 101
-        and slots == [*range(1, 101), *range(last_lost_slot + 2, last_slot + 1)],
-        f"expected slots 1 to {last_slot} with one gap after 100; got {len(slots)} and {report!r}",
+        and (first_lost_slot, last_lost_slot) == (101, first_held_slot - 1)
+        and slots == [*range(1, 101), *range(first_held_slot, last_slot + 1)],
+        f"expected slots 1 to 100 and {first_held_slot} to {last_slot}; got {len(slots)} and "
+        f"{report!r}",
     )
