@@ -5,7 +5,7 @@ Found by an independent tester, which is a model. Of 18,000 members, 2,115 and 1
 **Cause.** All handovers started at once, and had 3 s together. Each costs every replica a signature check, and competes with the logins of the members that have left.
 
 **Fix.** Each worker hands over 48 sessions at a time, and the others keep trading. (A session also counted while it drained, which was [a regression](bug-paced-handovers-outlast-restart-window.md).) The timeouts of the handover and of the exit start again at each one that commits.
-On the receiving side, a worker opens 100 sessions at a time, and an opening that has waited 1 s for the replicas counts as four. The rest wait in the queue, where no timer runs.
+On the receiving side, a worker opens 100 sessions at a time, and an opening that has waited 1 s for the replicas counts as four, unless [its key was refused](bug-revoked-logins-block-login-queue.md). The rest wait in the queue, where no timer runs.
 One entry for all sessions of a lease would be cheaper, but needs a new log format.
 
 The runs were on 32 cores at a load of 120 to 150, where the cluster took about 400 logins a second.

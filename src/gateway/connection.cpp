@@ -217,7 +217,9 @@ void Connection::continue_opening(TimePoint now) {
 }
 
 size_t Connection::compute_opening_weight(TimePoint now) const {
-  if (state_ != State::kOpening || port_ != PortKind::kOrder) {
+  // A refused key waits for kOpeningTimeout however idle the replicas are.
+  if (state_ != State::kOpening || port_ != PortKind::kOrder ||
+      (session_ && session_->is_key_refused())) {
     return 0;
   }
   if (now < start_time_ + kSlowOpeningAge) {

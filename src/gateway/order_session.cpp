@@ -194,10 +194,14 @@ void OrderSession::begin_close(SessionCloseCause cause) {
   }
 }
 
-void OrderSession::fail_opening() {
+bool OrderSession::is_key_refused() const {
   const std::optional<Error> error = client_ ? client_->get_connection_error() : std::nullopt;
-  if (error && error->code == ErrorCode::kUnauthorized) {
-    set_error(*error);
+  return error && error->code == ErrorCode::kUnauthorized;
+}
+
+void OrderSession::fail_opening() {
+  if (is_key_refused()) {
+    set_error(client_->get_connection_error().value());
   } else {
     IndexedSession::fail_opening();
   }

@@ -29,6 +29,7 @@ class OrderSession : public IndexedSession {
   void begin_close(SessionCloseCause cause) override;
   bool is_closed() const override { return !client_ || !client_->is_ready(); }
   bool is_connecting() const override { return client_ && !client_->is_ready(); }
+  bool is_key_refused() const override;
   void fail_opening() override;
 
  protected:

@@ -76,6 +76,8 @@ class Session {
   [[nodiscard]] virtual bool is_closed() const { return true; }
   // During the login: whether the session waits for the replicas.
   [[nodiscard]] virtual bool is_connecting() const { return false; }
+  // During the login: whether a quorum of replicas has refused the account's key.
+  [[nodiscard]] virtual bool is_key_refused() const { return false; }
   // Sets the error of a session that has not found its start in time.
   virtual void fail_opening();
 

@@ -78,6 +78,7 @@ set(load_tests
     gateway/feed_resumptions_wait_for_downloads
     gateway/gateway_failover_rejects_logins
     gateway/paced_handovers_outlast_restart_window
+    gateway/revoked_logins_block_login_queue
     limits/distant_subscriber_never_catches_up
     limits/full_mirror_hides_history_from_accept_loss
     limits/high_client_id_slows_resumptions
