@@ -193,12 +193,14 @@ Result<> remove_mirror(const OperatorClient& client, MirrorId id) {
   }
   const Result<config::ClusterConfig> config = erase_mirror(client, id);
   FENCELINE_RETURN_IF_ERROR(config);
-  // The command must also work while the cluster is stopped.
-  if (const Result<> result = lock_out_mirror(client, id); !result) {
+  // The command must also work in an outage, after which a revocation that it had sent would apply.
+  if (client.get_status().is_committing) {
+    FENCELINE_RETURN_IF_ERROR(lock_out_mirror(client, id));
+  } else {
     write_diagnostic(
-        "warning: the nodes still accept the key of mirror-{0}; run `fenceline admin revoke-mirror "
-        "--id {0}` once the cluster commits. The cause: {1}\n",
-        id.value, result.error().message);
+        "warning: the cluster does not commit, so the nodes still accept the key of mirror-{0}; "
+        "run `fenceline admin revoke-mirror --id {0}` later\n",
+        id.value);
   }
   return save_without_mirror(client, *config, id);
 }
