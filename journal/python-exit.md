@@ -15,3 +15,6 @@ A wait that succeeds does not use up the 10 s, so a handler can submit any numbe
 
 **A wrong guess.** Every client now has a finalizer that logs undelivered orders. The first version left it registered after `close`. Two existing tests of
 interrupts then failed: the garbage collector ran it inside another call, where it swallowed a `KeyboardInterrupt`. `close` now ends it.
+
+**A second wrong guess.** A round trip for each `submit` seemed cheap, but [the waits add up](bug-python-exit-handler-submits-one-order-per-round-trip.md). The first option now
+covers the handlers that run before the package's own, and the caller polls only in the cases for which that option was rejected.

@@ -1,7 +1,10 @@
 """The thread that sends a blocking client's accepted orders between the application's calls."""
 
+import atexit
+import multiprocessing
 import threading
 import time
+import weakref
 
 from fenceline import _native
 from fenceline._drivers import wait_for_poller
@@ -33,6 +36,27 @@ def _is_program_ending() -> bool:
     )
 
 
+# They poll during the application's exit handlers, until `_final_wait_started` is set.
+_exit_threads: list[_PollerThread] = []
+_final_wait_started = threading.Event()
+
+
+def _join_exit_threads() -> None:
+    _final_wait_started.set()
+    for thread in _exit_threads:
+        thread.join()
+
+
+if _is_program_ending():
+    # An exit handler that is registered now may never run.
+    _final_wait_started.set()
+else:
+    # Handlers run in reverse order, and the first finalizer registers that of all finalizers. Those
+    # log the pending orders, so they must run after the wait.
+    weakref.finalize(_final_wait_started, lambda: None).detach()
+    atexit.register(_join_exit_threads)
+
+
 class BackgroundPoller:
     """Polls while `client` has pending orders, and runs no callback of the application.
 
@@ -40,7 +64,8 @@ class BackgroundPoller:
 
     The end of the program waits for the first outcome of each order, for at most `exit_timeout` or
     MAX_EXIT_TIMEOUT_SECONDS, and logs what remains. The thread does that, and is no daemon. The
-    interpreter may not join a thread that starts later, so from then on start_polling waits itself.
+    interpreter does not join a thread that starts later, so this module's exit handler does. Where
+    that handler cannot, start_polling waits itself.
     """
 
     def __init__(
@@ -61,17 +86,40 @@ class BackgroundPoller:
         self._is_thread_polling = False
         # The thread sets it without the lock.
         self._is_exiting = False
+        self._has_exit_thread = False
 
     def start_polling(self) -> None:
         """Must follow each accepted order for whose outcome the caller does not wait."""
         with self._lock:
             if self._is_thread_polling and not self._is_exiting:
                 return
-            if self._is_exiting or _is_program_ending():
-                self._finish_orders()
-            else:
+            if not (self._is_exiting or _is_program_ending()):
                 _PollerThread(target=self._run, name="fenceline-client", daemon=False).start()
                 self._is_thread_polling = True
+            # A daemon thread that kept submitting would prolong a running wait to its timeout.
+            elif self._is_thread_polling or not self._defer_exit_wait():
+                self._finish_orders()
+
+    def _defer_exit_wait(self) -> bool:
+        """Returns whether _join_exit_threads will wait for the pending orders."""
+        # A child of `multiprocessing` runs no exit handlers.
+        if _final_wait_started.is_set() or multiprocessing.parent_process() is not None:
+            return False
+        if not self._has_exit_thread:
+            thread = _PollerThread(target=self._run_at_exit, name="fenceline-client", daemon=True)
+            try:
+                thread.start()
+            except RuntimeError:  # Python 3.12 starts no thread during the exit.
+                return False
+            _exit_threads.append(thread)
+            self._has_exit_thread = True
+        return not _final_wait_started.is_set()
+
+    def _run_at_exit(self) -> None:
+        while not _final_wait_started.wait(MIN_SLEEP_SECONDS):
+            if self._client.get_pending_count() > 0:
+                self._poll_once()
+        self._finish_orders()
 
     def _run(self) -> None:
         idle_deadline = 0.0
@@ -91,6 +139,7 @@ class BackgroundPoller:
                     self._lock.release()
         self._is_exiting = True
         self._finish_orders()
+        self._is_thread_polling = False
 
     def _finish_orders(self) -> None:
         deadline = time.monotonic() + self._exit_timeout

@@ -50,6 +50,23 @@ def test_program_that_ends_after_submit_delivers_its_order(running_cluster: Path
     assert read_payloads(running_cluster, from_slot) == [b"last words"]
 
 
+@pytest.mark.parametrize("prelude", ["import fenceline", "import threading"])
+def test_exit_handler_delivers_its_orders_silently(running_cluster: Path, prelude: str) -> None:
+    from_slot = read_next_slot(running_cluster)
+    program = (
+        f"import atexit, sys; {prelude}\n"
+        "@atexit.register\n"
+        "def cancel_orders():\n"
+        "    import fenceline\n"
+        "    global client\n"
+        "    client = fenceline.Client(sys.argv[1], 0)\n"
+        "    for _ in range(20): client.submit(b'cancel')"
+    )
+    command = [sys.executable, "-c", program, str(running_cluster)]
+    assert subprocess.run(command, capture_output=True, check=True, timeout=60).stderr == b""
+    assert read_payloads(running_cluster, from_slot) == [b"cancel"] * 20
+
+
 def test_exit_waits_no_longer_than_the_timeout_of_the_client(stopped_cluster: Path) -> None:
     program = "import sys, fenceline as f; f.Client(sys.argv[1], 0, timeout=0.2).submit(b'a', 1e6)"
     subprocess.run([sys.executable, "-c", program, stopped_cluster], check=True, timeout=30)
