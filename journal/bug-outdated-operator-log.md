@@ -7,7 +7,7 @@ Found by an independent tester (a model). It was listed as K1.
 **Cause.** Any log with the mark of `init` counted as complete.
 
 **Fix.** `accept-loss` and the unplanned `promote` compare the log with the surviving history, which now includes every mirror and archive. They refuse a log that lacks a registry change of that history,
-or a generation that only a mirror or an archive has. A revocation that any source holds stays in effect.
+or a generation that only a mirror or an archive has. A revocation that any readable source holds stays in effect, after [a later fix](bug-earlier-restore-readmits-revocation.md) also beyond the end of a restore to an earlier slot.
 
 **Limit.** Take two executions that are equal up to the copy and the backup. In one, a client is then revoked; in the other, nothing happens. Every disk, mirror and archive and the original directory are lost in both.
 The command reads the same bytes, so it cannot revoke the client in one and admit it in the other. Refusing every client would stop each recovery. It names the log's last change in a warning whenever no intact majority votes.

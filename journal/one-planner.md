@@ -19,7 +19,7 @@ those that are read, and the intervals that the standby's mirrors hold are not r
 |---|---|---|
 | How history gets from a mirror or an archive into a gap | (a) The nodes backfill from every mirror, as a promoted site does from its own. (b) The command copies it. | (b). With (a), a mirror that was added after a node's start is unknown to it, a node of 0.4.0 never dials it, an archive without its mirror is out of reach, and the generation would promise history that one process holds. |
 | Which refusals precede the seal | (a) Only the unproven tail, as before. (b) All. | (b). It would read the retained history twice, so the second plan skips each interval that the first has verified on the same sources. |
-| Where the required history starts | (a) At batch 0. (b) At the start that any node states. | (b). An archive holds every day, and (a) would copy expired history back. Without a node that has a checkpoint, the start is that of the site's mirrors, or else 0. |
+| Where the required history starts | (a) At batch 0. (b) At the start that any node states. | (b). An archive holds every day, and (a) would copy expired history back. Without a node that has a checkpoint, the start is that of the site's mirrors that have no limit and no upstream, or else 0 ([a first version](bug-limited-site-mirror-hides-history.md) took any). |
 | A limit on the copy | (a) 512 MiB from any source, as before. (b) None. (c) 512 MiB from archives, in `accept-loss` only. | (c). `restore` reads an archive on each host in parallel and takes `--from`. No other command reads a mirror, or fills a standby, so a limit there is a loss. |
 | The size of a copied range | (a) Consecutive intervals as one, as before. (b) One for each checkpoint. | (b). Copies can now be as long as a mirror's history, and a read replays from the start of its interval. |
 | The order of the copy | (a) Node after node, as before. (b) Each run to all nodes. | (b). It reads the source once instead of five times, and keeps the promotion's parallel sends. |
@@ -28,11 +28,11 @@ those that are read, and the intervals that the standby's mirrors hold are not r
 ## When a mirror answers for its archive
 
 A directory archive is normally not mounted on the operator's machine, so requiring it always would make `--skip-archive` a habit. An archive is a copy of its mirror, so it cannot end later,
-unless the mirror has lost its disk. After the loss of a site that is likely, and such a mirror is empty, because no voting majority supplies it. So a mirror answers for its archive only if it holds a batch,
+unless the mirror's disk was lost or rolled back. So a mirror answers for its archive only if it has listed that archive since its start and holds the end that it found,
 and only for the end of the history: if any required range is missing, the archive must be read.
 
-A wrong guess: the metric `archive_batches` seemed to give the archive's end. A mirror with a new disk rewrites the archive from its own last checkpoint, so the metric never exceeds its own count.
-One case remains. A mirror loses its disk, and the memory nodes lose theirs while it catches up and before it has reached the archive's end. The command then keeps the mirror's history, unless the archive is readable from the operator's machine.
+Two wrong guesses. The metric `archive_batches` seemed to give the archive's end, but a mirror with a new disk rewrites the archive from its own last checkpoint, so the metric never exceeds its own count.
+The first rule then accepted any mirror that held a batch, and a tester broke it with a snapshot of the mirror's host ([the bug](bug-mirror-hides-longer-archive.md)).
 
 ## Costs
 

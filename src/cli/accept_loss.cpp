@@ -30,9 +30,30 @@ void print_lost_ranges(const history::LossReport& report, const config::Generati
                   report.incomplete_history_slot, describe_lost_ranges(ranges)));
 }
 
+// Whether `generation` lacks a slot that had not expired, and that its predecessor had not lost.
+bool has_new_lost_slot(const history::LossReport& report, const config::Generation& generation,
+                       const history::OperatorLog& log) {
+  const auto parent =
+      log.generations.find(generation.succession ? generation.succession->predecessor : 0);
+  const config::LostHistory inherited =
+      parent == log.generations.end() ? config::LostHistory() : config::LostHistory(parent->second);
+  const config::LostHistory lost_history(generation);
+  return std::ranges::any_of(lost_history.get_ranges(), [&](const config::LostRange& range) {
+    const config::LostRange* suffix = inherited.find_range(range.end.batch_count - 1);
+    return (suffix != nullptr ? suffix->begin : range.end).last_slot >
+           std::max(range.begin.last_slot, report.last_expired_slot);
+  });
+}
+
 }  // namespace
 
-void print_loss_report(const history::LossReport& report, const config::Generation& generation) {
+void print_loss_report(const history::LossReport& report, const history::OperatorLog& log) {
+  const config::Generation& generation = log.generations.at(report.generation);
+  const std::string kept_orders =
+      has_new_lost_slot(report, generation, log)
+          ? fmt::format("The ranges below are given up. No order after slot {}",
+                        generation.surviving_origin.last_slot)
+          : "No acknowledged order";
   // A restored backup can continue a history that a later generation has abandoned.
   config::SharedPrefix latest{.last_slot = report.last_decided_slot};
   for (const config::SharedPrefix& prefix : config::list_generation_prefixes(generation)) {
@@ -46,7 +67,7 @@ void print_loss_report(const history::LossReport& report, const config::Generati
       report.generation, report.last_kept_slot,
       fmt::gmtime(std::chrono::system_clock::to_time_t(report.last_kept_time)),
       report.is_lossless
-          ? "No acknowledged order is lost, and consumers keep their positions."
+          ? kept_orders + " is lost, and consumers keep their positions."
           : fmt::format("Any later order is lost, and its slot will be assigned again.\nAll "
                         "sessions are closed. Consumers that have passed slot {} get an error.",
                         std::min(latest.last_slot, report.last_decided_slot)),
@@ -124,7 +145,8 @@ Result<> accept_loss(const OperatorClient& client, const std::filesystem::path& 
                     report ? " The current generation started with this report:" : ""));
   }
   if (report) {
-    print_loss_report(*report, updated_log.generations[report->generation]);
+    updated_log.generations.try_emplace(report->generation);
+    print_loss_report(*report, updated_log);
   }
   return {};
 }

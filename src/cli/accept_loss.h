@@ -4,8 +4,7 @@
 #pragma once
 
 #include "cli/loss_flags.h"
-#include "config/generation.h"
-#include "history/loss_report.h"
+#include "history/operator_log.h"
 
 namespace fenceline::cli {
 
@@ -14,7 +13,7 @@ struct LossOptions {
   LossFlags flags;
 };
 
-void print_loss_report(const history::LossReport& report, const config::Generation& generation);
+void print_loss_report(const history::LossReport& report, const history::OperatorLog& log);
 
 void add_loss_options(CLI::App& parser, LossOptions& options);
 [[nodiscard]] Result<> accept_loss(const OperatorClient& client,

@@ -59,7 +59,7 @@ void print_promotion(const OperatorClient& client, const history::OperatorLog& l
   const auto report = log.reports.find(generation);
   write_output(fmt::format("Site {} is the active site.\n", config.site));
   if (report != log.reports.end() && log.generations.contains(generation)) {
-    print_loss_report(report->second, log.generations.at(generation));
+    print_loss_report(report->second, log);
   }
   write_output(fmt::format("The site keeps {}; `fenceline admin set-retention` changes that.\n",
                            describe_retention(client.get_status().retention)));

@@ -41,6 +41,24 @@ Result<> probe_node(std::unique_ptr<NodeLink> link) {
 
 Principal get_principal(size_t index) { return {Role::kMemoryNode, static_cast<uint32_t>(index)}; }
 
+// The registry number at the end of the latest history of `inventory`, as far as it is readable.
+uint64_t read_last_registry_number(const config::ClusterConfig& config,
+                                   SourceInventory& inventory) {
+  inventory.select_history(inventory.find_latest_generation().statement, UINT64_MAX);
+  CheckpointBuilder builder(config);
+  if (!inventory.read_checkpoint(UINT64_MAX).and_then([&](const LoadedCheckpoint& checkpoint) {
+        return builder.restore_checkpoint(checkpoint);
+      })) {
+    return 0;
+  }
+  while (const auto run = inventory.read_batches(builder.get_batch_count(), UINT64_MAX)) {
+    for (const ByteView batch : *run) {
+      builder.apply_batch(batch);
+    }
+  }
+  return builder.get_machine().get_registry_number();
+}
+
 // `effect` says what the refusal leaves behind.
 auto add_effect(std::string_view effect) {
   return [effect](const Error& error) {
@@ -185,6 +203,9 @@ Result<SurvivingHistory> LossPlanner::open_history() {
   FENCELINE_RETURN_IF_ERROR(requested_end);
   requested_end_ = *requested_end;
   FENCELINE_RETURN_IF_ERROR(requested_end_ ? Result<>() : inventory_.check_end_known());
+  if (requested_end_ && !context_.options.can_use_incomplete_log) {
+    source_registry_number_ = read_last_registry_number(context_.config, inventory_);
+  }
   NodeSources standby_nodes =
       make_unopened_nodes(is_promotion() ? context_.next_config.get_memory_node_count() : 0);
   context_.run_tasks(standby_nodes.size(), [&](size_t index) {
@@ -247,13 +268,14 @@ Result<> LossPlanner::check_log(const SurvivingHistory& history, const Generatio
                       "--allow-incomplete-operator-log",
                       number, inventory_.describe_sources(number));
   }
-  if (plan.kept_registry_number > log.get_registry_number()) {
+  if (const uint64_t number = std::max(plan.kept_registry_number, source_registry_number_);
+      number > log.get_registry_number()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "operator-log is an outdated copy: it ends with registry change {}, and the "
                       "surviving history with change {}. A later revocation or key replacement "
                       "would be undone. Run the command in the directory with the complete log, or "
                       "pass --allow-incomplete-operator-log and make those changes again",
-                      log.get_registry_number(), plan.kept_registry_number);
+                      log.get_registry_number(), number);
   }
   return {};
 }

@@ -69,6 +69,10 @@ class LossPlanner {
 
   // The highest generation number that a mirror or an archive shows to be in use.
   [[nodiscard]] uint64_t find_highest_source_number() const;
+  // As SourceInventory::list_archive_starts.
+  [[nodiscard]] std::vector<memory::ArchiveHold> list_archive_starts() const {
+    return inventory_.list_archive_starts(context_.next_config);
+  }
   // Plans generation `number`, changes no node, and fails if the operator must decide something.
   [[nodiscard]] Result<> check_plan(uint64_t number);
   // Plans it again from the sealed nodes, and copies the plan to the nodes of `run_step`, which are
@@ -98,6 +102,8 @@ class LossPlanner {
   bool has_intact_majority_ = false;
   // As of the last open_history.
   std::optional<RequestedEnd> requested_end_;
+  // With a requested end: that of the mirrors and archives, which can hold later changes.
+  uint64_t source_registry_number_ = 0;
   VerifiedIntervals verified_intervals_;
 };
 

@@ -23,6 +23,18 @@ Result<std::unique_ptr<ExternalSource>> open_source(const InventoryOptions& opti
   return source;
 }
 
+Result<Metrics> read_metrics(const std::unique_ptr<NodeLink>& link) {
+  FENCELINE_RETURN_IF_ERROR(link->send_message(wire::StatusRequest{}));
+  while (true) {
+    const Result<Bytes> frame = link->receive_frame();
+    FENCELINE_RETURN_IF_ERROR(frame);
+    if (auto reply =
+            wire::decode_message<std::variant<wire::StatusReply>>(*frame, link->get_format())) {
+      return std::move(std::get<wire::StatusReply>(*reply).metrics);
+    }
+  }
+}
+
 }  // namespace
 
 std::string SourceInventory::Entry::get_name() const {
@@ -70,10 +82,21 @@ SourceInventory::SourceInventory(const InventoryOptions& options) {
     Entry& entry = entries_[indices_to_open[index]];
     entry.source = open_source(options, entry.id, entry.is_archive);
   });
+  options.run_tasks(indices_to_open.size(), [&](size_t index) {
+    Entry& entry = entries_[indices_to_open[index]];
+    const Entry& mirror = *std::ranges::find(entries_, entry.id, &Entry::id);
+    if (!entry.source && mirror.source) {
+      const Result<Metrics> metrics =
+          options.open_link(config, to_principal(entry.id)).and_then(read_metrics);
+      entry.is_answered_by_mirror = metrics && metrics->get_value("archive_listed") == 1 &&
+                                    metrics->get_value("archive_listed_batches") <=
+                                        (*mirror.source)->get_summary().batch_count;
+    }
+  });
 }
 
 Result<> SourceInventory::check_end_known() const {
-  return check_entries([&](const Entry& entry) { return !is_answered_by_mirror(entry); });
+  return check_entries([](const Entry& entry) { return !entry.is_answered_by_mirror; });
 }
 
 Result<> SourceInventory::check_all_read() const {
@@ -152,6 +175,38 @@ std::vector<config::LostRange> SourceInventory::list_unmirrored_ranges() const {
     }
   }
   return list_gaps(std::move(stored), {UINT64_MAX, UINT64_MAX});
+}
+
+uint64_t SourceInventory::find_cluster_start_batch() const {
+  std::optional<uint64_t> start_batch;
+  for (const Entry& entry : entries_) {
+    if (!entry.source || !entry.is_site_mirror || !entry.keeps_cluster_history) {
+      continue;
+    }
+    const std::vector<memory::StoredRange>& ranges = (*entry.source)->get_summary().ranges;
+    if (!ranges.empty() && ranges.front().begin.batch_count <= entry.shared_end.batch_count) {
+      start_batch = std::min(start_batch.value_or(UINT64_MAX), ranges.front().begin.batch_count);
+    }
+  }
+  return start_batch.value_or(0);
+}
+
+std::vector<memory::ArchiveHold> SourceInventory::list_archive_starts(
+    const config::ClusterConfig& config) const {
+  std::vector<memory::ArchiveHold> holds;
+  for (const Entry& entry : entries_) {
+    if (!entry.source || !entry.is_archive) {
+      continue;
+    }
+    const memory::HistorySummary& summary = (*entry.source)->get_summary();
+    const memory::StoredRange& range = summary.ranges.front();
+    if (range.end.batch_count > 0) {
+      holds.push_back({entry.id, config.mirrors.at(entry.id).archive_number,
+                       summary.generation.statement.number,
+                       std::max<uint64_t>(range.begin.batch_count, 1)});
+    }
+  }
+  return holds;
 }
 
 uint64_t SourceInventory::find_last_expired_slot() const {
@@ -277,11 +332,6 @@ Result<> SourceInventory::check_contained(
     }
   }
   return {};
-}
-
-bool SourceInventory::is_answered_by_mirror(const Entry& entry) const {
-  const Entry& mirror = *std::ranges::find(entries_, entry.id, &Entry::id);
-  return mirror.source && (*mirror.source)->get_summary().batch_count > 0;
 }
 
 Result<> SourceInventory::check_entries(

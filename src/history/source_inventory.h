@@ -37,8 +37,8 @@ class SourceInventory {
   // Opens the sources concurrently.
   explicit SourceInventory(const InventoryOptions& options);
 
-  // Fails if a source that is not given up may hold later history than the others. A mirror that
-  // holds any batch answers for its archive, which is a copy of it.
+  // Fails if a source that is not given up may hold later history than the others. A mirror
+  // answers for its archive only if it has listed that archive, and holds the end that it found.
   [[nodiscard]] Result<> check_end_known() const;
   // Fails if any source that is not given up is unread.
   [[nodiscard]] Result<> check_all_read() const;
@@ -51,12 +51,19 @@ class SourceInventory {
   [[nodiscard]] config::SignedGeneration find_latest_generation() const;
   // Names the sources of `generation`, with the flags that give them up.
   [[nodiscard]] std::string describe_sources(uint64_t generation) const;
+  // For each readable archive with a checkpoint after batch 0, the lowest hold that marks its
+  // location as used. `config` is that of the InventoryOptions.
+  [[nodiscard]] std::vector<memory::ArchiveHold> list_archive_starts(
+      const config::ClusterConfig& config) const;
   // Restricts the following functions to the first `end_batch` batches of `generation`.
   void select_history(const config::Generation& generation, uint64_t end_batch);
 
   // The batches that no mirror of the site holds; the last range has no end. The nodes of a
   // promoted site copy the others by themselves.
   [[nodiscard]] std::vector<config::LostRange> list_unmirrored_ranges() const;
+  // The batch at which the memory nodes' history started, as a mirror of the site without an
+  // upstream or a limit shows it, or 0.
+  [[nodiscard]] uint64_t find_cluster_start_batch() const;
   // The last slot that the memory nodes' retention rule has removed from a mirror of the site, or
   // 0.
   [[nodiscard]] uint64_t find_last_expired_slot() const;
@@ -90,6 +97,8 @@ class SourceInventory {
     Result<std::unique_ptr<ExternalSource>> source;
     // The source's batches from this one on are not in the selected history.
     config::SurvivingOrigin shared_end;
+    // It is an unread archive that ends no later than its mirror.
+    bool is_answered_by_mirror = false;
 
     [[nodiscard]] std::string get_name() const;
     [[nodiscard]] std::string get_flag() const;
@@ -98,7 +107,6 @@ class SourceInventory {
     [[nodiscard]] std::string describe_error(const Error& error) const;
   };
 
-  [[nodiscard]] bool is_answered_by_mirror(const Entry& entry) const;
   [[nodiscard]] Result<> check_entries(const std::function<bool(const Entry&)>& is_required) const;
 
   // The mirrors precede the archives.

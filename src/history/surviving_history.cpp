@@ -323,10 +323,9 @@ uint64_t SurvivingHistory::find_first_required_batch() {
           std::max(batch, std::min(origin ? origin->batch_count : 0, get_shared_batch_count(node)));
     }
   }
-  // A site's mirrors start where its nodes did.
   if (const config::LostRange& first = unmirrored_ranges_.front();
-      !has_node_history() && first.begin.batch_count == 0 && first.end.batch_count != UINT64_MAX) {
-    batch = first.end.batch_count;
+      !has_node_history() && first.begin.batch_count == 0) {
+    batch = std::min(first.end.batch_count, inventory_.find_cluster_start_batch());
   }
   return config::LostHistory(generation_.statement).find_surviving_batch(batch);
 }

@@ -1,5 +1,6 @@
 #include "mirror/archiver.h"
 
+#include "archive/archive_reader.h"
 #include "mirror/archive_junction.h"
 
 namespace fenceline::mirror {
@@ -33,6 +34,21 @@ bool is_end_of_accepted_gap(const config::Generation& generation, uint64_t batch
   return gap != nullptr && gap->end.batch_count == batch_count;
 }
 
+// The end of the batches that the archive holds of `generation`, which is that of `writer`. Returns
+// nullopt if the archive has a later generation.
+Result<std::optional<uint64_t>> find_archive_end(archive::ObjectStore& objects,
+                                                 archive::ArchiveWriter& writer,
+                                                 uint64_t generation) {
+  const Result<std::vector<uint64_t>> numbers = archive::list_generations(objects);
+  FENCELINE_RETURN_IF_ERROR(numbers);
+  if (!numbers->empty() && numbers->back() > generation) {
+    return std::nullopt;
+  }
+  const auto last = writer.find_last_checkpoint();
+  FENCELINE_RETURN_IF_ERROR(last);
+  return writer.find_missing_batch(*last ? (*last)->batch_count : 0, archive::kMaxBatchCount);
+}
+
 tl::unexpected<Error> make_lost_objects_error(const std::string& location) {
   return make_error(ErrorCode::kCorrupt,
                     "{} lacks history that was archived; mount it or put its objects back. To "
@@ -57,6 +73,7 @@ TimePoint Archiver::poll(const learner::RemoteMemory& nodes, const ArchivePromis
     watermark_ = {generation};
     confirmed_watermark_.reset();
     archived_count_ = 0;
+    listed_count_.reset();
   }
   // The nodes' hold can precede the start of an attempt that did not know it.
   if (attempt_ && !attempt_->promise.is_confirmed && promise.is_confirmed) {
@@ -94,6 +111,8 @@ TimePoint Archiver::poll(const learner::RemoteMemory& nodes, const ArchivePromis
 void Archiver::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("archive_lag_microseconds", get_lag() / std::chrono::microseconds(1));
   metrics.add_gauge("archive_batches", archived_count_);
+  metrics.add_gauge("archive_listed", listed_count_.has_value());
+  metrics.add_gauge("archive_listed_batches", listed_count_.value_or(0));
   metrics.add_gauge("archive_watermark_slot", watermark_.last_slot);
   metrics.add_gauge("archive_failing", failure_.has_value());
   metrics.add_counter("archive_failures_total", failure_count_);
@@ -124,8 +143,12 @@ void Archiver::open_archive(const ArchivePromise& promise) {
                                    : promise.is_confirmed
                                        ? store_.get_history().get_origin().batch_count
                                        : archive::kMaxBatchCount;
-  start_job(Step::kOpen, [=, location = objects_->get_location()](JobState& job) -> Result<> {
+  const uint64_t generation = store_.get_generation().statement.number;
+  start_job(Step::kOpen, [=, &objects = *objects_](JobState& job) -> Result<> {
     FENCELINE_RETURN_IF_ERROR(job.writer.check_cluster());
+    const auto listed_count = find_archive_end(objects, job.writer, generation);
+    FENCELINE_RETURN_IF_ERROR(listed_count);
+    job.listed_count = *listed_count;
     const auto base = job.writer.find_last_checkpoint(max_batch_count);
     FENCELINE_RETURN_IF_ERROR(base);
     job.base = *base;
@@ -137,7 +160,7 @@ void Archiver::open_archive(const ArchivePromise& promise) {
     const Result<bool> is_abandoned =
         max_batch_count < promise.watermark->batch_count ? job.writer.has_any_checkpoint() : false;
     FENCELINE_RETURN_IF_ERROR(is_abandoned);
-    return *is_abandoned ? Result<>() : make_lost_objects_error(location);
+    return *is_abandoned ? Result<>() : make_lost_objects_error(objects.get_location());
   });
 }
 
@@ -165,6 +188,7 @@ Result<> Archiver::finish_job() {
   if (step == Step::kOpen) {
     if (job.base || attempt.promise.is_confirmed) {
       attempt.start_batch = job.base ? job.base->batch_count : 0;
+      listed_count_ = job.listed_count;
     } else {
       attempt_.reset();
       retry_time_ = host_.get_time() + kRetryDelay;

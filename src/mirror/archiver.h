@@ -47,6 +47,8 @@ class Archiver {
     Result<> result;
     // The archive's last checkpoint up to the watermark from which the attempt continues.
     std::optional<archive::CheckpointName> base;
+    // The archive's end at the opening. Absent if the archive has reached a later generation.
+    std::optional<uint64_t> listed_count;
     bool follows_gap = false;
     Bytes segment;
   };
@@ -110,6 +112,8 @@ class Archiver {
   archive::CheckpointName watermark_;
   std::optional<uint64_t> confirmed_watermark_;
   uint64_t archived_count_ = 0;
+  // JobState::listed_count of the last opening in this generation that found the archive.
+  std::optional<uint64_t> listed_count_;
   // Of the batches that are not archived. The last one absorbs further arrivals at kMaxArrivals.
   std::deque<Arrival> arrivals_;
   // That of the last attempt, until a write succeeds.

@@ -189,6 +189,8 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"archive_failures_total", "Attempts to write the archive that failed."},
     {"archive_gaps_total", "Times that history was removed before it was archived."},
     {"archive_lag_microseconds", "Age of the mirror's oldest batch that is not archived."},
+    {"archive_listed", "1 once the mirror has found its archive's end in its own generation."},
+    {"archive_listed_batches", "Batches that the archive held when the mirror last opened it."},
     {"archive_watermark_slot",
      "Last slot of the last archived checkpoint. Retention waits for it."},
     {"subscriber_links", "Open links of each subscriber."},
