@@ -12,6 +12,6 @@ was the only evidence that the location had been used.
 of all nodes. The opening writes nothing, so a refusal leaves the mount point empty.
 
 **Cost.** One record of about 100 bytes for each of the mirror's snapshots. If the nodes' disks and the mirror's disk are all lost, an empty location
-looks like a new one.
+looks like a new one, unless `accept-loss` has read the archive ([a later fix](bug-rebuilt-mirror-starts-second-archive.md)).
 
 **Tests.** `history/empty_archive_accepted_after_accept_loss`, `ArchiveScenario.RestoredClusterStartsNoSecondArchive`.

@@ -17,7 +17,7 @@ those that are read, and the intervals that the standby's mirrors hold are not r
 
 | Question | Options | Choice |
 |---|---|---|
-| How history gets from a mirror or an archive into a gap | (a) The nodes backfill from every mirror, as a promoted site does from its own. (b) The command copies it. | (b). With (a), a mirror that was added after a node's start is unknown to it, a node of 0.4.0 never dials it, an archive without its mirror is out of reach, and the generation would promise history that one process holds. |
+| How history gets from a mirror or an archive into a gap | (a) The nodes backfill from every mirror, as a promoted site does from its own. (b) The command copies it. | (b). With (a), a mirror that was added after a node's start is unknown to it, a node of 0.4.0 never dials it, an archive without its mirror is out of reach, and the generation would promise history that one process holds. A first version [still used (a) at promoted sites](bug-accept-loss-relies-on-unknown-mirror.md). |
 | Which refusals precede the seal | (a) Only the unproven tail, as before. (b) All. | (b). It would read the retained history twice, so the second plan skips each interval that the first has verified on the same sources. |
 | Where the required history starts | (a) At batch 0. (b) At the start that any node states. | (b). An archive holds every day, and (a) would copy expired history back. Without a node that has a checkpoint, the start is that of the site's mirrors that have no limit and no upstream, or else 0 ([a first version](bug-limited-site-mirror-hides-history.md) took any). |
 | A limit on the copy | (a) 512 MiB from any source, as before. (b) None. (c) 512 MiB from archives, in `accept-loss` only. | (c). `restore` reads an archive on each host in parallel and takes `--from`. No other command reads a mirror, or fills a standby, so a limit there is a loss. |

@@ -155,6 +155,7 @@ class GenerationChange {
     FENCELINE_RETURN_IF_ERROR(run_step(
         [&](NodeSource& node) { return settings.read_node(node.reader).map([](const auto&) {}); },
         count_nodes(nodes_)));
+    settings.add_archive_starts(planner_.list_archive_starts());
     return run_step([&](NodeSource& node) { return settings.place_on_node(node.reader); },
                     count_nodes(nodes_));
   }

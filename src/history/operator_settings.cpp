@@ -34,6 +34,16 @@ void OperatorSettings::add_access_list(const config::SignedAccessList& list) {
   }
 }
 
+void OperatorSettings::add_archive_starts(const std::vector<memory::ArchiveHold>& starts) {
+  for (const memory::ArchiveHold& start : starts) {
+    const memory::ArchiveHold hold =
+        memory::get_archive_hold(settings_.archive_holds, start.mirror, start.archive_number);
+    if (hold.batch_count == 0 && !hold.is_released) {
+      memory::raise_archive_hold(settings_.archive_holds, start);
+    }
+  }
+}
+
 Result<> OperatorSettings::place_on_node(NodeReader& reader) const {
   for (const memory::ArchiveHold& hold : settings_.archive_holds) {
     FENCELINE_RETURN_IF_ERROR(reader.send_operator_request({memory::SetArchiveHold{

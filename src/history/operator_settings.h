@@ -20,6 +20,9 @@ class OperatorSettings {
   void add_access_list(const config::SignedAccessList& list);
   // Merges the holds and the access list of a node, and returns the node's reply.
   [[nodiscard]] Result<memory::RetentionEstimate> read_node(NodeReader& reader);
+  // Raises each unreleased hold of no batch, which stands for a new archive, to its entry of
+  // `starts`. Call it after read_node.
+  void add_archive_starts(const std::vector<memory::ArchiveHold>& starts);
   // Places the holds and the access list on a sealed node that read_node has read.
   [[nodiscard]] Result<> place_on_node(NodeReader& reader) const;
 

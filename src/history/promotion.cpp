@@ -414,9 +414,13 @@ class Promotion final : private BatchSource {
     settings.add_access_list(plan.access_list);
     if (!settings.read_old_site(old_nodes_, has_recovery_base())) {
       options_.report_progress(fmt::format(
-          "warning: no intact majority of the old site shows a confirmed retention rule, so site "
-          "{} keeps all history; run `fenceline admin set-retention`",
+          "warning: no intact majority of the old site runs release 0.5.0 or later and shows a "
+          "confirmed retention rule, so site {} keeps all history; run `fenceline admin "
+          "set-retention`",
           site_.site));
+    }
+    if (planner_) {
+      settings.add_archive_starts(planner_->list_archive_starts());
     }
     return settings.place_on_new_site(nodes_);
   }

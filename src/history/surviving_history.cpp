@@ -205,7 +205,10 @@ Result<SurvivingHistory::Ranges> SurvivingHistory::find_ranges(const memory::Che
     }
     read_status_ = {};
     const bool is_served = verify_interval(start, interval_end, members, {});
-    const bool needs_inventory = !is_mirrored && first_required_batch < interval_end.batch_count;
+    const bool can_copy = start.batch_count >= first_copyable_batch;
+    // The backfill dials only the mirrors in a node's own cluster.toml, so it is the last resort.
+    const bool needs_inventory =
+        (can_copy || !is_mirrored) && first_required_batch < interval_end.batch_count;
     if (!is_served && needs_inventory &&
         split_interval(start.batch_count, interval_end.batch_count)) {
       continue;
@@ -214,7 +217,6 @@ Result<SurvivingHistory::Ranges> SurvivingHistory::find_ranges(const memory::Che
     const bool follows_loss =
         !ranges.lost.empty() && ranges.lost.back().end.batch_count == start.batch_count;
     const bool must_copy_start = follows_loss && (entry->second.holders & members).none();
-    const bool can_copy = start.batch_count >= first_copyable_batch;
     IntervalPrefix prefix{start.batch_count};
     if (can_copy || !must_copy_start) {
       prefix = is_served ? IntervalPrefix{interval_end.batch_count}

@@ -36,7 +36,7 @@ with Cluster(tuning=SMALL) as cluster:
         for node_id in (2, 3, 4):
             erase_node(cluster, node_id)
         start_memory_nodes(cluster, (2, 3, 4))
-        print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven"))
+        print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven", "--skip-archive", 0))
     last_slot = commit_orders(cluster, 10000)
     wait_until(lambda: cluster.metrics("memory", 0)["retention_slot"] > 10000, 10)
     time.sleep(2)

@@ -1,13 +1,38 @@
 """A planned promotion that gives up a range must not report that no acknowledged order is lost.
 
-The standby's only mirror follows a mirror with a limit, so it lacks the first slots. The first
-segment of every old memory node is damaged. With --control the segments are intact.
+The standby's only mirror follows a mirror with a limit, so it lacks the first slots. One of
+those is damaged on every old memory node. With --control it is intact.
 """
+import re
+
 from cluster_harness import NULL, SMALL, Cluster, get_data_directory, run_checked, wait_until
 from promotion_support import SMALL_SITE, get_mirror_status, wait_for_mirror_state
-from restore_helpers import commit_orders, corrupt_segment
+from restore_helpers import commit_orders, wait_for_stored_slot
 from standby_site import StandbySite, wait_for_mirrored_slot
+from storage_faults import flip_bit
 from verdict import IS_CONTROL, fail_setup, finish
+
+SAMPLE_BYTES = 1024
+
+
+def damage_early_order(cluster: Cluster) -> None:
+    """Flips a bit in every copy of one order. Its offset differs between the nodes."""
+    directories = [get_data_directory(cluster, node_id) for node_id in range(5)]
+    segments = [{path: path.read_bytes() for path in entry.glob("*.seg")} for entry in directories]
+    first_segment = segments[0][directories[0] / "0000000000.seg"]
+    for offset in range(3 << 19, len(first_segment), SAMPLE_BYTES):
+        sample = first_segment[offset:][:SAMPLE_BYTES]
+        # Only an encrypted payload has so many distinct byte values.
+        if len(set(sample)) > 240 and all(
+            any(sample in contents for contents in files.values()) for files in segments
+        ):
+            for files in segments:
+                for path, contents in files.items():
+                    for match in re.finditer(re.escape(sample), contents):
+                        flip_bit(path, match.start())
+            return
+    fail_setup("no payload of the first segment is on every memory node")
+
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
@@ -27,8 +52,9 @@ with Cluster(tuning=SMALL) as cluster:
     run_checked(cluster, "admin", "add-mirror", *options)
     west.start_all()
     wait_for_mirrored_slot(cluster, 1, last_slot)
-    for node_id in () if IS_CONTROL else range(5):
-        corrupt_segment(get_data_directory(cluster, node_id) / "0000000000.seg", 3 << 19, 4096)
+    wait_for_stored_slot(cluster, range(5), last_slot)
+    if not IS_CONTROL:
+        damage_early_order(cluster)
 
     report = west.promote("--skip-unreadable-data")
     print(report)
