@@ -185,6 +185,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A mirror's restart made a gateway discard its index](bug-absent-mirror-resets-index.md)
 - [`accept-loss` exited 0 although the only copy of the history was unreadable](bug-accept-loss-hides-read-error.md)
 - [In generation 0, `accept-loss` ignored the loss of old history](bug-accept-loss-ignores-first-generation-gap.md) (superseded)
+- [At a promoted site, `accept-loss` left kept history on a mirror that the nodes did not know](bug-accept-loss-relies-on-unknown-mirror.md)
 - [`accept-loss` repeated a superseded revocation](bug-accept-loss-repeats-old-revocation.md)
 - [`accept-loss` decided whether history was lost without asking the mirrors](bug-accept-loss-trusts-rebuilt-nodes.md)
 - [`admin` did not name full disks](bug-admin-hides-full-disks.md)
@@ -308,6 +309,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [E9: a stale cluster file accepted acknowledgments under three replaced keys](bug-e9-stale-cluster-file.md)
 - [`export --generation 0` ended early](bug-earlier-generation-ends-early.md)
 - [A replaced client key was accepted again from another site directory](bug-earlier-key-accepted-again.md) (superseded)
+- [After `restore --to-slot`, an older `operator-log` undid an archived revocation](bug-earlier-restore-readmits-revocation.md)
 - [A `read_order_history` seemed to time out after 69 ms](bug-early-history-timeout.md)
 - [After a new generation, a mirror archived into a bare mount point](bug-empty-archive-after-new-generation.md)
 - [After `accept-loss`, an empty node did not count toward a site restart](bug-empty-node-hides-site-restart.md)
@@ -320,6 +322,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [`tail --events` and `iterate_events` could not resume after a quiet period](bug-event-consumers-fail-after-quiet-period.md)
 - [`accept-loss` ended an intact generation 0](bug-expired-gap-starts-generation.md) (superseded)
 - [A lifecycle rule made the whole archive unrestorable](bug-expired-generation-object.md)
+- [`export` crossed one archive's gap although another archive held the orders](bug-export-skips-range-of-second-archive.md)
 - [`export` omitted a warning, and left line separators in CSV](bug-export-warning-and-line-separators.md)
 - [One failed disk delayed `replace-replica` by 20 s](bug-failed-disk-delays-replacement.md)
 - [One failed disk made `set-retention` fail although it deleted history](bug-failed-disk-fails-set-retention.md)
@@ -340,6 +343,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [Full disks hid the end of a session](bug-full-disks-hide-session-end.md)
 - [A lower limit did not revive an index on a full disk](bug-full-index-disk-ignores-lower-limit.md)
 - [An index could not open on a disk without a free block](bug-full-index-disk-keeps-reserve.md)
+- [A full archiving mirror ignored its lowered limit, and trading stayed stopped](bug-full-mirror-ignores-lowered-limit.md)
 - [Survivors with full disks hid the restored history](bug-full-survivors-hide-restored-history.md)
 - [One plain order of the engine's client stopped every copy for good](bug-gateway-account-of-engine-stops-every-copy.md)
 - [A planned restart of a large gateway closed sessions as `superseded`](bug-gateway-restart-cancels-many-members.md)
@@ -363,6 +367,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [With f = 0, an isolated replica imposed its wrong clock](bug-isolated-replica-sets-log-time.md)
 - [Replicas without a memory majority held clients for their raised timeouts](bug-isolated-replicas-answer-surveys.md)
 - [With f = 0, isolated replicas each got a raised timeout](bug-isolated-replicas-raise-client-timeout.md)
+- [`backup --offline` silently skipped its check of old copies](bug-keyless-offline-backup-of-stale-copies.md)
 - [Lagging replicas closed a client with a valid key](bug-lagging-replicas-close-valid-key.md)
 - [Large reads delayed acknowledgments on a slow downlink](bug-large-reads-delay-acknowledgments.md)
 - [`restore` refused the first slots of an archive that was added later](bug-late-archive-refuses-early-restore.md)
@@ -376,6 +381,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A later packet on an old connection rejects the newest login](bug-later-packet-redates-old-login.md) (superseded)
 - [A censoring leader expired live leases while two replicas were down](bug-liar-expires-leases-in-outage.md)
 - [A lifted retention rule returned after a restore](bug-lifted-rule-returns-after-restore.md)
+- [At a promoted site, `accept-loss` signed history as lost that an archive held](bug-limited-site-mirror-hides-history.md)
 - [A subscriber that followed a restore repeated session events](bug-live-subscriber-repeats-session-events.md)
 - [The log dropped lines when its reader paused](bug-log-drops-lines.md)
 - [Login Accepted counted orders that were never delivered](bug-login-counts-undelivered-orders.md)
@@ -400,6 +406,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [One mirror's crash in a promotion signed its history away](bug-mirror-crash-in-promotion-loses-history.md)
 - [A mirror deleted the only copy of the history after `restore --from`](bug-mirror-follows-partial-restore.md)
 - [A mirror's gap hid slots that another mirror had](bug-mirror-gap-hides-slots.md)
+- [A mirror that was behind its archive stood in for it](bug-mirror-hides-longer-archive.md)
 - [Removed and revoked mirrors kept their access](bug-mirror-keys-stay-accepted.md)
 - [A mirror served another cluster's archive](bug-mirror-serves-foreign-archive.md)
 - [A mirror that started during a backfill skipped most of the retained history](bug-mirror-starts-during-backfill.md)
@@ -430,10 +437,13 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [The order port spliced a member's messages after a restore](bug-order-port-splices-messages.md)
 - [A Logout Request in an outage dropped no order](bug-orders-commit-after-logout-in-outage.md)
 - [An older copy of `operator-log` readmitted a revoked key in silence](bug-outdated-operator-log.md)
+- [Paced handovers outlasted the 10 s of a planned restart](bug-paced-handovers-outlast-restart-window.md)
 - [A paused gateway closed members as silent](bug-pause-triggers-heartbeat-timeouts.md)
+- [A paused engine's own messages remove its position (open)](bug-paused-engine-loses-position.md)
 - [A long replay of answers waited for a paused index](bug-paused-index-hangs-answers-replay.md)
 - [A client in a paused virtual machine supersedes its successor](bug-paused-machine-supersedes-successor.md) (superseded)
 - [A paused former process took its successor's session, or repeated its order](bug-paused-process-takes-successor-session.md)
+- [A planned promotion that gave up a range said that no order was lost](bug-planned-promotion-denies-skipped-range.md)
 - [A promotion or a restore dropped the archive's hold](bug-promotion-drops-archive-hold.md)
 - [An unplanned promotion dropped orders that surviving memory nodes stored](bug-promotion-drops-survivors-orders.md)
 - [A member that leaves around a planned promotion gets no close with its cause](bug-promotion-hides-disconnect.md)
@@ -449,6 +459,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A Python consumer got `HISTORY_CHANGED` after a shared session event](bug-python-events-stop-at-unbuffered-slot.md)
 - [A Python consumer of events stopped in shared history](bug-python-events-stop-in-shared-history.md)
 - [An order from a Python `atexit` handler was accepted and never sent](bug-python-exit-handler-drops-order.md)
+- [During a Python program's exit, each `submit` took a round trip](bug-python-exit-handler-submits-one-order-per-round-trip.md)
 - [A Python program did not exit while a daemon thread waited in `flush`](bug-python-exit-hangs-beside-daemon-thread.md)
 - [Python's `flush` returned `True` with an unknown order](bug-python-flush-hides-unknown-order.md)
 - [An asyncio history omitted orders under back-pressure](bug-python-history-omits-waiting-orders.md)
@@ -456,6 +467,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [In Python, a negative recipient stopped the engine](bug-python-invalid-recipient-stops-engine.md)
 - [A Python timeout gave a numbered order's number to the next order](bug-python-numbered-timeout-shifts-numbers.md)
 - [Python sent an order long after its timeout](bug-python-order-outlives-timeout.md)
+- [`pending_count` never fell in a loop that only slept](bug-python-pending-count-never-reaches-zero.md)
 - [A blocking Python client raised `RuntimeError` in a signal handler](bug-python-signal-handler-call-raises.md)
 - [An interrupt at the end of Python's `submit` hid the order's number](bug-python-submit-hides-order-number.md)
 - [Python's blocking `submit` accepted orders and never sent them](bug-python-submit-never-sends.md)
@@ -470,6 +482,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [A read revisited replicas that had failed it](bug-read-revisits-failed-replicas.md)
 - [Readers kept a trader from opening its session](bug-readers-block-trader-opening.md)
 - [Reads at peak wait for replays after a fault](bug-reads-fall-behind-the-cache.md)
+- [After a restore from the archive, a rebuilt mirror archived into a bare mount point](bug-rebuilt-mirror-starts-second-archive.md)
 - [Four old reads delayed the read of a new order](bug-recent-read-waits-for-few-old-reads.md)
 - [The read of the newest slot waited for its client's old reads](bug-recent-read-waits-for-old-reads.md)
 - [Refused orders counted as pending](bug-refused-orders-cause-back-pressure.md)
@@ -511,6 +524,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [Revoked accounts made a gateway unhealthy](bug-revoked-accounts-fail-health.md)
 - [A client that is disconnected during its revocation never learns an order's outcome (open)](bug-revoked-client-order-stays-unknown.md)
 - [A revoked member was told that the cluster is unavailable](bug-revoked-login-rejected-as-outage.md)
+- [Retries of revoked accounts delayed valid logins](bug-revoked-logins-block-login-queue.md)
 - [A long round trip protected a leader that delays orders](bug-round-trip-protects-slow-leader.md)
 - [Running replicas made the survivors discard their logs](bug-running-replicas-trim-survivors.md)
 - [An error inside a reply with status 200 stopped archiving for good](bug-s3-error-in-success-reply.md)
@@ -610,10 +624,12 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [The upgrade takes current stores for old ones](bug-upgrade-rejects-rekeyed-stores.md)
 - [A7 remained for data directories of 0.2.0](bug-upgrade-with-disk-durability-loses-orders.md) (superseded)
 - [A standby whose mirrors had `--upstream` fenced nothing](bug-upstream-standby-unfenced.md)
+- [`verify` passed a gap that `accept-loss` had reported as removed by retention](bug-verify-accepts-gap-of-expired-range.md)
 - [`verify` passed a node without the history before a lost range](bug-verify-misses-history-before-range.md)
 - [`verify` passed a running node with a damaged record](bug-verify-passes-damaged-record.md)
 - [`verify --archive` rejected intact backups and repaired archives](bug-verify-rejects-intact-archives.md)
 - [`verify --offline` failed intact directories of 0.2.0](bug-verify-rejects-intact-release-disks.md)
+- [`verify --archive` silently skipped the end of an archive under another path](bug-verify-skips-end-of-remounted-archive.md)
 - [`verify --archive` passed damaged and deleted objects](bug-verify-skips-objects.md)
 - [`vote-from-disk` resumed trading but failed beside a mirroring node](bug-vote-from-disk-fails-beside-mirroring-node.md)
 - [`vote-from-disk` left a node waiting, and reported a loss of data](bug-vote-from-disk-leaves-store-unconfirmed.md)

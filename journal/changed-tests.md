@@ -346,3 +346,6 @@ Two kinds of expected failure check little. `limits/login_burst_is_rejected_repe
 Changed after that review, and not reviewed: the two repairs above; `history/offline_backup_of_stale_copies`, which no longer accepts a warning in place of the refusal,
 since an offline backup can now warn; and `test_close_dispatches_the_outcomes_of_the_background_thread`, which no longer reads `pending_count` before the close, since that
 now runs the callback. `test_pending_count_reaches_zero_after_the_last_callback` checks the count instead.
+
+`standby/accept_loss_before_backfill` kept the memory nodes from the mirror with a wrong port in their file. `promote` now gives them the right one, so a packet filter
+blocks the same three processes instead. Its assertions are unchanged. `late_revocation_locks_out_readded_mirror` first waits until `status` shows the outage. Nobody has reviewed these two.

@@ -104,10 +104,9 @@ Result<std::vector<Result<Bytes>>> run_query(const config::ClusterConfig& config
   FENCELINE_RETURN_IF_ERROR(loop);
   const Result<std::unique_ptr<Dialer>> dialer = Dialer::create(**loop);
   FENCELINE_RETURN_IF_ERROR(dialer);
-  TlsHost host(**loop, **dialer, key,
-               {.cluster_id = config.id,
-                .durability = config.durability,
-                .link_formats = query.formats});
+  TlsHost host(
+      **loop, **dialer, key,
+      {.cluster_id = config.id, .durability = config.durability, .link_formats = query.formats});
   QueryEndpoint endpoint(host, config, query);
   host.start(endpoint);
   const auto get_deadline = [&, start_time = host.get_time()] {

@@ -1,10 +1,13 @@
 """`accept-loss` keeps the older history that only the mirrors of a promoted site hold."""
 import shutil
+import subprocess
 
 from cluster_harness import SMALL, Cluster, get_memory_states, run_checked, wait_until
 from restore_helpers import commit_orders
 from standby_site import StandbySite, read_orders, require_prefix
 from verdict import fail_setup, fail_test, finish
+
+BLOCKED_GROUP_ID = 4242
 
 
 def wait_for_memory_states(cluster: Cluster, states: set[str]) -> None:
@@ -20,7 +23,14 @@ with Cluster(tuning=SMALL) as cluster:
     memory_nodes = west.list_servers("memory")
 
     # The memory nodes cannot copy from the mirror.
-    west.start_with_wrong_ports(memory_nodes, [70])
+    subprocess.run(["nft", "--file", "-"], check=True, text=True, input=f"""
+        table ip backfill {{
+            chain output {{
+                type filter hook output priority 0;
+                meta skgid {BLOCKED_GROUP_ID} tcp dport {cluster.base + 170} reject with tcp reset
+            }}
+        }}""")
+    west.start_servers(memory_nodes, group=BLOCKED_GROUP_ID)
     west.start_servers(west.list_servers("replica") + west.list_servers("mirror"))
     west.wait_for_mirrors("current")
     west.promote()

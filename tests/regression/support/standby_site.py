@@ -23,11 +23,11 @@ class StandbySite:
     def get_log_path(self, server: Node) -> Path:
         return self.cluster.root / f"{self.name}-{server[0]}-{server[1]}.log"
 
-    def start_servers(self, servers: Iterable[Node]) -> None:
+    def start_servers(self, servers: Iterable[Node], group: int | None = None) -> None:
         for kind, index in servers:
             with open(self.get_log_path((kind, index)), "a") as log:
                 self.processes[kind, index] = self.cluster.spawn(
-                    kind, "--id", index, dir=self.directory, stdout=NULL, stderr=log
+                    kind, "--id", index, dir=self.directory, stdout=NULL, stderr=log, group=group
                 )
 
     def start_with_wrong_ports(self, servers: list[Node], port_offsets: Iterable[int]) -> None:
