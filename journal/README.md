@@ -490,6 +490,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 - [New keys for three memory nodes halted trading](bug-rekeyed-majority-never-votes.md)
 - [A subscriber of 0.2.0 misread the new log](bug-release-subscriber-diverges.md)
 - [A released hold stayed](bug-released-archive-hold-stays.md)
+- [SIGHUP rejects logins whose probe is pending (open)](bug-reload-rejects-probed-logins.md)
 - [`remove-standby` erased the site that traded](bug-remove-standby-erases-promoted-site.md)
 - [A login that SIGHUP removed committed its whole backlog](bug-removed-login-commits-backlog.md)
 - [A removed login kept its session while its member read slowly](bug-removed-login-keeps-session.md)
