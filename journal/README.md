@@ -147,6 +147,7 @@ when they were written, so paths and figures can be out of date. The lists mark 
 
 ### The rules of release 0.5.0
 
+- [A rolling upgrade with the programs of 0.4.0](upgrade-check-0.5.0.md)
 - [A seeded test of operator workflows](operator-workflows.md)
 - [Testing every alert rule in every environment](alert-rule-matrix.md)
 - [Which gaps an archive may have](archive-gaps.md)
