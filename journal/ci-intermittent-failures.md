@@ -48,6 +48,16 @@ the replicas and the commands ran while random processes of each test, the scrip
 The thinnest margin seen is that of `replicas/slow_leader_copies_tail`, whose limit is 5 s. It waited up to 3.5 s in 60 runs without pauses, and up to 4.5 s
 in 20 with them. The run of 3.5 s had 252 batches in its tail instead of 810, and a slow leader may take 4.6 s for a tail that it can finish.
 
+## The first full runs of release 0.5.0
+
+| Test | Cause | Fix |
+|---|---|---|
+| Control of `archive/archive_replay_slower_than_log` | Its set-up waited for a mirror to remove a slot, after one burst of orders. On loaded cores one of the mirror's intervals spanned the burst, so nothing more could go: 5 of 46 runs. Two guesses at the nodes' `can_retain_more` were wrong, and their changes were dropped | The set-up commits further orders until the slot is gone. In 3 of 30 runs that was needed, and the mirror's start then jumped across the whole burst. `archive/store_outage_ends_subscriber` had the same wait |
+| `gateway/rejected_login_ends_live_connection` | The ceiling of this known issue allowed one close, but the rejected login's own session closes too, and the read raced with that | The ceiling names the allowed causes |
+| `restore/slow_backup_keeps_suffix` | Unknown. Once, `backup` ended with a nonzero status and no message, and the kernel logged no fault | None. The test now prints the status |
+
+Nobody has reviewed the first two changes.
+
 ## Failures that were left
 
 These are starvation beyond what the schedule allows: the tests then had about an eighth of the machine.

@@ -5,7 +5,9 @@ The S3 server answers each request after 80 ms. The control has no such latency.
 import time
 from collections import Counter
 
-from archive_helpers import export_rows, parse_rows, start_archiving_mirror, wait_for_archived_slot
+from archive_helpers import (
+    export_rows, parse_rows, start_archiving_mirror, wait_for_archived_slot, wait_for_mirror_expiry,
+)
 from cluster_harness import SMALL, STABLE, Cluster, run_checked, wait_until
 from mock_s3 import MockS3
 from restore_helpers import commit_orders
@@ -26,7 +28,7 @@ with Cluster(tuning={**SMALL, **STABLE}) as cluster:
     end_slot = commit_orders(cluster, 1, client=5)
     run_checked(cluster, "admin", "set-retention", "--max-bytes", 2 << 20, "--force")
     wait_for_archived_slot(cluster, LOCATION, commit_orders(cluster, 6000, client=5), 30)
-    if not wait_until(lambda: cluster.metrics("mirror", 0)["retention_slot"] > end_slot, 30):
+    if not wait_for_mirror_expiry(cluster, 0, end_slot):
         fail_setup("the mirror did not remove the archived history")
     # The restart empties the mirror's cache, which is small against a day of history.
     cluster.nodes["mirror", 0].terminate()

@@ -4,7 +4,9 @@ The cluster has two mirrors, of which one archives. In the control it has only t
 """
 import time
 
-from archive_helpers import parse_rows, start_archiving_mirror, wait_for_archived_slot
+from archive_helpers import (
+    parse_rows, start_archiving_mirror, wait_for_archived_slot, wait_for_mirror_expiry,
+)
 from cluster_harness import PIPE, SMALL, STABLE, Cluster, run_checked, wait_until
 from mock_s3 import MockS3, make_error_reply
 from restore_helpers import commit_orders
@@ -24,12 +26,7 @@ with Cluster(tuning={**SMALL, **STABLE}) as cluster:
         cluster.start("mirror", 1)
     run_checked(cluster, "admin", "set-retention", "--max-bytes", 2 << 20, "--force")
     wait_for_archived_slot(cluster, LOCATION, commit_orders(cluster, 6000), 30)
-    if not wait_until(
-        lambda: all(
-            cluster.metrics("mirror", index)["retention_slot"] > 100 for index in mirror_ids
-        ),
-        30,
-    ):
+    if not all(wait_for_mirror_expiry(cluster, index, 100) for index in mirror_ids):
         fail_setup("the mirrors did not remove the archived history")
 
     store.inject_fault = lambda operation, key: make_error_reply(503, "SlowDown")

@@ -37,5 +37,6 @@ with Cluster(tuning=SMALL) as cluster:
         f"expected an accepted login, or an open first connection; got a login that is "
         f"{login.describe_state()}, a first connection that is {member.describe_state()} and the "
         f"closes {causes}",
-        is_within_ceiling=len(causes) <= 1,
+        # The session of the rejected login closes too.
+        is_within_ceiling=causes in ([], ["superseded"], ["superseded", "gateway_error"]),
     )

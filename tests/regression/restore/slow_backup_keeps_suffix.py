@@ -29,7 +29,8 @@ with Cluster(tuning={**SMALL, "checkpoint_interval_bytes": 1 << 18}) as cluster:
             backup.returncode == 1
             and "faster than the backup" in errors
             and not output_directory.exists(),
-            f"expected a whole backup, or none and its cause; got {errors}",
+            f"expected a whole backup, or none and its cause; got exit code {backup.returncode} "
+            f"and {errors!r}",
         )
     load.process.kill()
     restored_directory = cluster.root / "restored"

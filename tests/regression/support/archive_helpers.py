@@ -13,6 +13,7 @@ from cluster_harness import (
     run_checked,
     wait_until,
 )
+from restore_helpers import commit_orders
 from verdict import fail_setup, fail_test
 
 
@@ -86,3 +87,18 @@ def wait_for_archived_slot(cluster: Cluster, location: object, slot: int, timeou
     if not wait_until(lambda: read_report().get("last_slot") == slot, timeout):
         fail_test(f"expected slot {slot}; got {read_report()}\n{cluster.log('mirror', 0)}")
     run_checked(cluster, "verify", "--archive", location)
+
+
+def wait_for_mirror_expiry(cluster: Cluster, mirror_id: int, slot: int) -> bool:
+    """Returns whether the mirror has removed more than `slot`, and commits orders until it has.
+
+    It removes whole intervals, and one of those can span most of a burst of orders.
+    """
+    def has_expired() -> bool:
+        return cluster.metrics("mirror", mirror_id)["retention_slot"] > slot
+
+    for _ in range(5):
+        if wait_until(has_expired, 6):
+            return True
+        commit_orders(cluster, 2000, client=5)
+    return has_expired()
