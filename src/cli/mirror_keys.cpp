@@ -24,9 +24,9 @@ Result<KeyFiles> load_key_files(const std::filesystem::path& directory, MirrorId
   KeyFiles files;
   for (const std::filesystem::path& candidate : candidates) {
     if (std::filesystem::exists(config::get_key_path(candidate, to_principal(id)), is_absent)) {
-      Result<crypto::PrivateKey> key = config::load_key(candidate, to_principal(id));
+      const Result<crypto::PrivateKey> key = config::load_key(candidate, to_principal(id));
       FENCELINE_RETURN_IF_ERROR(key);
-      files.emplace(candidate, std::move(*key));
+      files.emplace(candidate, *key);
     }
   }
   return files;
